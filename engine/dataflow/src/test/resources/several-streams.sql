@@ -120,3 +120,16 @@ CREATE QUERY most_active AS
 CREATE QUERY prevailing_bid AS
   SELECT t.trade_id, q.trade_id FROM others t ASOF LEFT JOIN trades q
   ON t.venue = q.venue AND t.trade_time > q.trade_time AND q.side = 'B' AND 100 / q.quantity >= 0;
+
+CREATE QUERY same_window AS
+  SELECT t.trade_id, q.trade_id, q.window_start
+  FROM (SELECT * FROM TABLE(HOP(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '0.5' SECOND, INTERVAL '1' SECOND))) t
+  LEFT JOIN HOP(TABLE others, DESCRIPTOR(trade_time), INTERVAL '0.5' SECOND, INTERVAL '1' SECOND) q
+  ON t.symbol = q.symbol AND 1 / t.quantity = 1 / q.quantity AND t.window_start = q.window_start AND t.window_end = q.window_end;
+
+CREATE QUERY uncancelled_bars AS
+  WITH kept AS (
+    SELECT t.* FROM trades t LEFT JOIN others c ON t.symbol = c.symbol AND t.venue = c.venue
+    AND c.trade_time BETWEEN t.trade_time AND t.trade_time + INTERVAL '0.7' SECOND WHERE c.trade_id IS NULL)
+  SELECT venue, window_start, LAST_VALUE(price) FROM TUMBLE(TABLE kept, DESCRIPTOR(trade_time), INTERVAL '1' SECOND)
+  GROUP BY venue, window_start, window_end;

@@ -33,6 +33,9 @@ import java.util.stream.Stream;
  * inner and left, and the filters of the left input.
  */
 final class JoinNormalizer {
+    /** The placement is permanent, so one input does not impose a routing that limits the other to fewer tasks. */
+    private static final int MIN_IMPOSED_PARALLELISM = 16;
+
     private final LogicalNode.StreamJoin join;
     private final JoinRange range;
     private final long startNanos;
@@ -93,11 +96,13 @@ final class JoinNormalizer {
             return order.stream().map(key -> key.withExpression(translateExpression(key.expression())));
         }
 
-        /** Returns {@code routing}, which reads some of the keys of this input, over the corresponding {@code otherKeys}. */
-        Routing translateRouting(Routing routing, List<Expression> otherKeys) {
-            return routing.withKeys(routing.keys().stream()
-                    .map(key -> otherKeys.get(keys.indexOf(key)))
-                    .toList());
+        /** Returns true if the rows of this input are where {@code routing} of the key columns would send them. */
+        boolean providesRouting(Routing routing) {
+            Routing required = mapKeys(routing, keyColumns, keys);
+            return findGrouping()
+                    .filter(provided ->
+                            provided.keys().equals(required.keys()) && StreamProperties.areAlike(provided, required))
+                    .isPresent();
         }
 
         Optional<Routing> findGrouping() {
@@ -107,13 +112,8 @@ final class JoinNormalizer {
         }
 
         Segment.Branch buildBranch() {
-            Routing routing = placement.withKeys(placement.keys().stream()
-                    .map(key -> keys.get(keyColumns.indexOf(key)))
-                    .toList());
-            Routing required = findGrouping()
-                    .filter(provided ->
-                            provided.keys().equals(routing.keys()) && StreamProperties.areAlike(provided, routing))
-                    .orElse(routing);
+            Routing required =
+                    providesRouting(placement) ? findGrouping().orElseThrow() : mapKeys(placement, keyColumns, keys);
             var order = new PhysicalOperator.MergeOrder(keys, rows.tieBreakers());
             return new Segment.Branch(
                     rows.table(), rows.segments(), new Segment.Input(split.before(), keys, required, order));
@@ -208,12 +208,20 @@ final class JoinNormalizer {
     /** Prefers to leave the right rows in their tasks, because they are usually more. */
     private Routing choosePlacement() {
         return Stream.of(right, left)
-                .flatMap(
-                        side -> side.findGrouping().map(routing -> side.translateRouting(routing, keyColumns)).stream())
+                .flatMap(side -> side.findGrouping().map(routing -> mapKeys(routing, side.keys, keyColumns)).stream())
+                .filter(routing -> routing.getMaxParallelism() >= MIN_IMPOSED_PARALLELISM
+                        || keyColumns.isEmpty()
+                        || (left.providesRouting(routing) && right.providesRouting(routing)))
                 .findFirst()
                 .orElseGet(() -> keyColumns.isEmpty()
                         ? new Routing.ToSingle(Digest.chooseKeyGroup(name))
                         : new Routing.ByHash(keyColumns));
+    }
+
+    private static Routing mapKeys(Routing routing, List<Expression> oldKeys, List<Expression> newKeys) {
+        return routing.withKeys(routing.keys().stream()
+                .map(key -> newKeys.get(oldKeys.indexOf(key)))
+                .toList());
     }
 
     private void bindColumns(ColumnBindings bindings) {

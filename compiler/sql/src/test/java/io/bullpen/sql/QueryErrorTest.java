@@ -42,7 +42,7 @@ class QueryErrorTest {
             SELECT s FROM events ^GROUP BY s | 0A000 | TUMBLE
             SELECT ^i FROM WINDOWS GROUP BY window_end | 42803 | add it to GROUP BY
             SELECT SUM(^MAX(i)) FROM WINDOWS GROUP BY window_end | 42803 | subquery
-            SELECT ^window_end FROM WINDOWS | 0A000 | GROUP BY
+            ^SELECT window_end FROM WINDOWS | 0A000 | GROUP BY
             ^SELECT i FROM WINDOWS | 0A000 | GROUP BY
             SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY window_start) FROM WINDOWS | 0A000 | window columns
             SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY, ^'New York') | 22023 | 'America/New_York'
@@ -54,6 +54,15 @@ class QueryErrorTest {
             SELECT SUM(i) OVER (ORDER BY t ROWS ^1000001 PRECEDING) FROM events | 54000 | 1000000
             SELECT ^SUM(i) OVER w FROM events WINDOW w AS (w) | 42704 | WINDOW w AS
             SELECT 1 FROM events JOIN ^trades ON s = symbol | 0A000 | reference table
+            SELECT 1 FROM events ASOF JOIN ^trades ON t <= trade_time | 0A000 | add l.t >= r.trade_time
+            SELECT 1 FROM events ASOF JOIN trades ON ^t >= trade_time AND l < quantity | 0A000 | move other conditions to WHERE
+            SELECT 1 FROM events JOIN trades ON ^t < trade_time AND trade_time < t | 22023 | no event times
+            SELECT 1 FROM events FULL JOIN ^trades ON t = trade_time | 0A000 | use JOIN or LEFT JOIN
+            SELECT 1 FROM symbols JOIN ^trades USING (symbol) | 0A000 | on its right side
+            SELECT i FROM events UNION ALL ^SELECT i, l FROM events | 42601 | has 2 columns; select 1
+            ^SELECT i FROM events UNION ALL SELECT s FROM events | 42804 | compatible with INT
+            ^SELECT i FROM events UNION SELECT i FROM events | 0A000 | UNION ALL
+            SELECT s FROM events UNION ALL ^SELECT symbol FROM symbols | 0A000 | must read a stream
             SELECT 1 FROM events JOIN symbols ON ^s = sector | 0A000 | symbol VARCHAR
             SELECT i FROM events WHERE s IN (^SELECT symbol FROM symbols) | 0A000 | JOIN
             SELECT i FROM events LIMIT ^5 | 0A000 | ROW_NUMBER

@@ -19,6 +19,10 @@ final class TestQueries {
     private static final String EXTRA_SCHEMA = """
             CREATE TABLE events (b BOOLEAN, i INT, l BIGINT, d DOUBLE, m DECIMAL(10, 2), s VARCHAR, t TIMESTAMP(3),
               WATERMARK FOR t AS t) WITH ('topic' = 'events', 'format' = 'json');
+            CREATE TABLE quotes (symbol VARCHAR, bid DECIMAL(18, 4), ask DECIMAL(18, 4), quote_time TIMESTAMP(6),
+              WATERMARK FOR quote_time AS quote_time) WITH ('topic' = 'quotes', 'format' = 'json');
+            CREATE TABLE cancels (trade_id BIGINT, cancel_time TIMESTAMP(6), WATERMARK FOR cancel_time AS cancel_time)
+              WITH ('topic' = 'cancels', 'format' = 'json');
             CREATE TABLE pairs (i INT, s VARCHAR, label VARCHAR NOT NULL, PRIMARY KEY (s, i));
             """;
 

@@ -34,11 +34,6 @@ public interface StatefulOperator extends Operator {
         return false;
     }
 
-    /** Returns the time of the first result that stored rows yield without further input, apart from those of windows. */
-    default long getPendingNanos() {
-        return Long.MAX_VALUE;
-    }
-
     @Override
     long getRetainedBytes();
 
@@ -51,6 +46,11 @@ public interface StatefulOperator extends Operator {
 
         /** Writes a snapshot of the keys at {@code indexes}, in time proportional to their state. */
         void writeSnapshot(ByteWriter target, int[] indexes);
+
+        /** Returns a time before which the keys at {@code indexes} have no result without further input, apart from those of a {@code WindowMerge}. */
+        default long getPendingNanos(int[] indexes) {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Selects the keys that belong to this task. */

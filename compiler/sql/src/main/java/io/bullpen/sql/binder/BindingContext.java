@@ -77,7 +77,7 @@ final class BindingContext {
             throw createError(
                     node,
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "query reads streams more than %d times; split it".formatted(MAX_SCAN_COUNT));
+                    "query reads tables more than %d times; split it".formatted(MAX_SCAN_COUNT));
         }
     }
 

@@ -93,7 +93,7 @@ final class InputProjection {
     /** A constant shift of a time follows the projection, so that window_time and shifted event times stay recognizable. */
     private Expression projectValues(List<Expression> values, boolean nullable) {
         if (values.getFirst() instanceof Call shift
-                && TimeBounds.isShift(shift)
+                && ShiftedTime.isShift(shift)
                 && values.stream()
                         .allMatch(value -> value instanceof Call call
                                 && call.function() == shift.function()

@@ -118,7 +118,7 @@ final class OverBinder {
         }
         if (orderBy.size() == 1) {
             SortKey key = SqlNodes.bindSortKey(orderBy.getFirst(), binder);
-            boolean isTime = key.expression().equals(input.eventTime())
+            boolean isTime = input.findDelayNanos(key.expression()) != null
                     || (columns != null && columns.identifiesWindow(key.expression()));
             if (isTime && !key.descending()) {
                 return;

@@ -1,8 +1,10 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
+import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import java.util.List;
@@ -67,6 +69,13 @@ record Relation(
                 new WindowColumns(window.window(), window.start(), window.end(), true));
     }
 
+    /** Returns how long joins have held the rows after {@code time}, or null unless that is or was their event time. */
+    @Nullable
+    Long findDelayNanos(Expression time) {
+        Long nanos = eventTime == null ? null : ShiftedTime.findDistance(time, eventTime);
+        return nanos != null && nanos >= 0 && nanos <= node.getDelayNanos() ? nanos : null;
+    }
+
     /** Tells the user what to write where the event time is required. */
     String describeEventTime() {
         if (eventTime == null) {
@@ -77,6 +86,8 @@ record Relation(
                 .orElse(
                         window != null && window.grouped()
                                 ? "select and use window_time"
-                                : "select the stream's WATERMARK column and use it");
+                                : eventTime instanceof Call call && call.function() == ScalarFunction.GREATEST
+                                        ? "select and use GREATEST(left event time, right event time)"
+                                        : "select the stream's WATERMARK column and use it");
     }
 }

@@ -199,7 +199,10 @@ final class SelectBinder {
         if (grouping != null) {
             return grouping.rewriteExpression(node, value);
         }
-        windowColumnChecks.add(() -> context.requireComputable(node, value));
+        // An outer query may group, rank or join by the bounds themselves.
+        if (input.window() == null || !input.window().isWindowColumn(value)) {
+            windowColumnChecks.add(() -> context.requireComputable(node, value));
+        }
         return value;
     }
 

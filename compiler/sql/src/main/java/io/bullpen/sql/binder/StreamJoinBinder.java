@@ -2,10 +2,13 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -29,15 +33,30 @@ final class StreamJoinBinder {
     private final SqlJoin join;
     private final boolean asOf;
     private final boolean outer;
-    private final Set<ColumnReference> leftColumns;
-    private final Set<ColumnReference> rightColumns;
+
     private final TimeBounds bounds;
     private final List<Expression> leftKeys = new ArrayList<>();
     private final List<Expression> rightKeys = new ArrayList<>();
     private final List<Expression> residuals = new ArrayList<>();
     private final List<SqlNode> tolerances = new ArrayList<>();
-    private final Relation left;
-    private final Relation right;
+    private final Input left;
+    private final Input right;
+
+    /** An input as it was bound, and as the condition sees it. */
+    private record Input(Relation source, Relation renamed) {
+        NameScope scope() {
+            return renamed.scope();
+        }
+
+        boolean determinesValue(Expression expression) {
+            Set<ColumnReference> read = Expressions.collectColumns(expression);
+            return !read.isEmpty() && scope().collectColumns().containsAll(read);
+        }
+
+        String describeTime() {
+            return scope().findName(renamed.eventTime()).orElse("event_time");
+        }
+    }
 
     private StreamJoinBinder(BindingContext context, SqlJoin join, Relation leftInput, Supplier<Relation> rightBinder) {
         this.context = context;
@@ -46,9 +65,7 @@ final class StreamJoinBinder {
         outer = join.getJoinType() == JoinType.LEFT;
         left = prepareInput(join.getLeft(), leftInput, false);
         right = prepareInput(join.getRight(), rightBinder.get(), outer);
-        leftColumns = left.scope().collectColumns();
-        rightColumns = right.scope().collectColumns();
-        bounds = new TimeBounds(left, right);
+        bounds = new TimeBounds(left.renamed(), right.renamed());
     }
 
     /** An inner join whose own condition does not bound the times also takes bounds and keys from {@code where}. */
@@ -69,19 +86,36 @@ final class StreamJoinBinder {
                 Objects.requireNonNullElse(join.getCondition(), join.getRight()), () -> binder.bindConditions(where));
     }
 
-    private Relation prepareInput(SqlNode node, Relation input, boolean nullable) {
+    private Input prepareInput(SqlNode node, Relation input, boolean nullable) {
         if (input.isStored()) {
             throw context.createUnsupportedError(
                     join.getRight(),
                     "a join reads two streams, or names a reference table on its right side; write FROM stream JOIN reference_table");
         }
-        WindowTableBinder.requireGrouped(context, node, input);
+
         if (context.hasInexactTime(input)) {
             throw context.createUnsupportedError(
                     node,
                     "the branches of this UNION ALL have different windows; join each branch, and unite the results");
         }
-        return InputProjection.renameColumns(context, input, nullable);
+        return new Input(input, InputProjection.renameColumns(context, collectWindowRows(input, List.of()), nullable));
+    }
+
+    /** Makes the rows of a window table function window results, which the tasks of {@code keys} hold until the window ends. */
+    private Relation collectWindowRows(Relation input, List<Expression> keys) {
+        WindowColumns window = input.window();
+        if (window == null || window.grouped()) {
+            return input;
+        }
+        List<Expression> sourceKeys = keys.stream()
+                .filter(key -> Expressions.collectColumns(key).stream().noneMatch(window::isWindowColumn))
+                .toList();
+        return input.rankWithinWindows(
+                context,
+                RankFunction.ROW_NUMBER,
+                sourceKeys,
+                List.of(),
+                context.createColumn("row_number", SqlType.BIGINT, false));
     }
 
     private Relation bindConditions(@Nullable SqlNode where) {
@@ -143,9 +177,10 @@ final class StreamJoinBinder {
     }
 
     private boolean tryAddKey(List<Expression> operands) {
-        if (!readsOnly(operands.getFirst(), leftColumns)
-                || !readsOnly(operands.getLast(), rightColumns)
-                || (left.window() != null && left.window().isWindowColumn(operands.getFirst()))) {
+        WindowColumns window = left.renamed().window();
+        if (!left.determinesValue(operands.getFirst())
+                || !right.determinesValue(operands.getLast())
+                || (window != null && window.isWindowColumn(operands.getFirst()))) {
             return false;
         }
         List<Expression> keys = Coercions.unifyOperands("=", operands);
@@ -156,13 +191,12 @@ final class StreamJoinBinder {
 
     private JoinRange bindRange() {
         if (!bounds.isSufficient(asOf)) {
-            String leftTime = left.scope().findName(left.eventTime()).orElse("event_time");
-            String rightTime = right.scope().findName(right.eventTime()).orElse("event_time");
             String message = asOf
                     ? "an ASOF JOIN must compare the event times of its inputs l and r; add l.%1$s >= r.%2$s"
                     : "a join of streams l and r must bound their event times; add r.%2$s BETWEEN l.%1$s AND l.%1$s + INTERVAL '5' SECOND,"
                             + " equate their window_end, use ASOF JOIN, or join a reference table";
-            throw context.createUnsupportedError(join.getRight(), message.formatted(leftTime, rightTime));
+            throw context.createUnsupportedError(
+                    join.getRight(), message.formatted(left.describeTime(), right.describeTime()));
         }
         for (SqlNode tolerance : tolerances) {
             bounds.addTolerance(new ExpressionBinder(context, NameScope.EMPTY)
@@ -179,8 +213,8 @@ final class StreamJoinBinder {
     }
 
     private Relation buildRelation(NameScope scope, JoinRange range) {
-        LogicalNode rightRows = filterInput(right, rightColumns);
-        LogicalNode leftRows = outer ? left.node() : filterInput(left, leftColumns);
+        LogicalNode rightRows = buildInput(right, rightKeys, takeFilters(right));
+        LogicalNode leftRows = buildInput(left, leftKeys, outer ? List.of() : takeFilters(left));
         if (asOf && !residuals.isEmpty()) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -201,33 +235,38 @@ final class StreamJoinBinder {
                 .withFilter(outer || residuals.isEmpty() ? null : residual);
     }
 
-    /** Moves the residual conditions that read only {@code columns} to {@code input}. */
-    private LogicalNode filterInput(Relation input, Set<ColumnReference> columns) {
-        List<Expression> conjuncts = residuals.stream()
-                .filter(conjunct -> readsOnly(conjunct, columns))
-                .toList();
-        residuals.removeAll(conjuncts);
-        return input.withFilter(conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts))
-                .node();
+    /** Removes and returns the residual conditions that read only {@code input}. */
+    private List<Expression> takeFilters(Input input) {
+        List<Expression> filters =
+                residuals.stream().filter(input::determinesValue).toList();
+        residuals.removeAll(filters);
+        return filters;
+    }
+
+    private LogicalNode buildInput(Input input, List<Expression> keys, List<Expression> filters) {
+        LogicalNode.Project renaming = (LogicalNode.Project) input.renamed().node();
+        List<Expression> sourceKeys = Expressions.substituteAll(
+                keys,
+                renaming.columns().stream()
+                        .collect(Collectors.toMap(NamedExpression::toReference, NamedExpression::expression)));
+        LogicalNode rows = renaming.withInputs(
+                List.of(collectWindowRows(input.source(), sourceKeys).node()));
+        return filters.isEmpty() ? rows : new LogicalNode.Filter(rows, Expressions.combineConjuncts(filters));
     }
 
     /** Returns a relation that has the event time and the window of the results. */
     private Relation deriveEventTime(JoinRange range) {
         if (range.upperNanos() <= 0) {
-            return left;
+            return left.renamed();
         }
         if (!asOf && !outer && range.lowerNanos() >= 0) {
-            return right;
+            return right.renamed();
         }
-        Expression leftTime = TimeBounds.buildRowTime(left);
+        Expression leftTime = TimeBounds.buildRowTime(left.renamed());
         Expression time = asOf || outer
                 ? Arithmetic.applyInterval(ScalarFunction.ADD, leftTime, range.upperNanos())
-                : Conditions.buildExtreme(ScalarFunction.GREATEST, List.of(leftTime, TimeBounds.buildRowTime(right)));
-        return new Relation(left.node(), left.scope(), time, null);
-    }
-
-    private static boolean readsOnly(Expression expression, Set<ColumnReference> columns) {
-        Set<ColumnReference> read = Expressions.collectColumns(expression);
-        return !read.isEmpty() && columns.containsAll(read);
+                : Conditions.buildExtreme(
+                        ScalarFunction.GREATEST, List.of(leftTime, TimeBounds.buildRowTime(right.renamed())));
+        return new Relation(left.renamed().node(), left.scope(), time, null);
     }
 }

@@ -1,25 +1,16 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.JoinRange;
-import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the conditions of a join that bound the event time of the right row relative to that of the left row. */
 final class TimeBounds {
-    private static final long MAX_OFFSET_NANOS = Duration.ofDays(3660).toNanos();
-
-    /** For each input, expressions whose values are a constant number of nanoseconds after the time of the row. */
-    private final Map<Expression, Long> leftOffsets;
-
-    private final Map<Expression, Long> rightOffsets;
+    private final Relation left;
+    private final Relation right;
     private long lowerNanos = JoinRange.UNBOUNDED;
     private long upperNanos = Long.MAX_VALUE;
 
@@ -27,14 +18,8 @@ final class TimeBounds {
     private long inclusiveUpperNanos = Long.MAX_VALUE;
 
     TimeBounds(Relation left, Relation right) {
-        leftOffsets = listOffsets(left);
-        rightOffsets = listOffsets(right);
-    }
-
-    /** Returns true if {@code call} adds an interval to a time, or subtracts one. */
-    static boolean isShift(Call call) {
-        return (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT)
-                && call.arguments().getLast().type().kind() == TypeKind.INTERVAL;
+        this.left = left;
+        this.right = right;
     }
 
     /** Returns the time of the rows of {@code relation}, which for a window result is slightly after its window_time. */
@@ -91,46 +76,20 @@ final class TimeBounds {
 
     /** Returns the time from a left row to a right row at which {@code leftTime} equals {@code rightTime}. */
     private @Nullable Long findDifference(Expression leftTime, Expression rightTime) {
-        Long left = findOffset(leftTime, leftOffsets);
-        Long right = findOffset(rightTime, rightOffsets);
-        return left == null || right == null ? null : left - right;
+        Long leftOffset = findOffset(leftTime, left);
+        Long rightOffset = findOffset(rightTime, right);
+        return leftOffset == null || rightOffset == null ? null : leftOffset - rightOffset;
     }
 
-    private static Map<Expression, Long> listOffsets(Relation relation) {
-        Expression time = buildRowTime(relation);
-        long offsetNanos = 0;
-        while (time instanceof Call call && isShift(call)) {
-            offsetNanos -= getShiftNanos(call);
-            time = call.arguments().getFirst();
+    /** Returns the nanoseconds from the time of a row of {@code input} to {@code time}, or null unless they are constant. */
+    private static @Nullable Long findOffset(Expression time, Relation input) {
+        WindowColumns window = input.window();
+        if (window != null && window.hasConstantSize()) {
+            Long afterStart = ShiftedTime.findDistance(window.start(), time);
+            if (afterStart != null) {
+                return afterStart + 1 - window.window().sizeNanos();
+            }
         }
-        WindowColumns window = relation.window();
-        return window != null && window.hasConstantSize()
-                ? Map.of(
-                        time,
-                        offsetNanos,
-                        window.start(),
-                        offsetNanos - window.window().sizeNanos())
-                : Map.of(time, offsetNanos);
-    }
-
-    private static @Nullable Long findOffset(Expression time, Map<Expression, Long> offsets) {
-        if (!(time instanceof Call call && isShift(call))) {
-            return offsets.get(time);
-        }
-        Long offset = findOffset(call.arguments().getFirst(), offsets);
-        if (offset == null) {
-            return null;
-        }
-        if (Math.abs((double) offset + (double) getShiftNanos(call)) > MAX_OFFSET_NANOS) {
-            throw new QueryException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the join shifts an event time by more than 10 years; use a shorter interval");
-        }
-        return offset + getShiftNanos(call);
-    }
-
-    private static long getShiftNanos(Call shift) {
-        long nanos = Literals.requireIntervalNanos(shift.arguments().getLast(), "the interval");
-        return shift.function() == ScalarFunction.ADD ? nanos : -nanos;
+        return ShiftedTime.findDistance(buildRowTime(input), time);
     }
 }

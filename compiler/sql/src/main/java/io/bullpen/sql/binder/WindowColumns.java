@@ -18,13 +18,12 @@ record WindowColumns(Window window, ColumnReference start, ColumnReference end, 
     }
 
     boolean isWindowColumn(Expression expression) {
-        return expression.equals(start) || identifiesWindow(expression);
+        return ShiftedTime.of(expression).base().equals(start) || identifiesWindow(expression);
     }
 
     /** Returns true if {@code expression} increases from each window to the next. */
     boolean identifiesWindow(Expression expression) {
-        return expression.equals(end)
-                || expression.equals(buildTime())
-                || (expression.equals(start) && window.kind() != Window.Kind.CUMULATE);
+        Expression base = ShiftedTime.of(expression).base();
+        return base.equals(end) || (base.equals(start) && window.kind() != Window.Kind.CUMULATE);
     }
 }

@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.sql.lexer.Timestamps;
 import java.time.DateTimeException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
@@ -59,8 +61,11 @@ final class WindowTableBinder {
         collectArguments();
         Relation source = sourceBinder.apply(SqlNodes.unwrapCall(getArgument("data"), SqlKind.EXPLICIT_TABLE));
         requireGrouped(context, call, source);
-        requireEventTime(source);
-        Window window = bindIntervals();
+        // The windows of delayed rows are as much later, and their columns undo that.
+        long delayNanos = bindTimeColumn(source);
+        Window window = delayWindow(bindIntervals(), delayNanos);
+        UnaryOperator<Expression> undelay =
+                time -> delayNanos == 0 ? time : Arithmetic.applyInterval(ScalarFunction.SUBTRACT, time, delayNanos);
         int precision = LongStream.of(window.sizeNanos(), window.slideNanos(), window.offsetNanos())
                 .mapToInt(Timestamps::computePrecision)
                 .reduce(MIN_BOUND_PRECISION, Math::max);
@@ -71,9 +76,9 @@ final class WindowTableBinder {
                 context.createUngroupedBound("window_end", type),
                 false);
         List<NameScope.Field> added = List.of(
-                new NameScope.Field("", "window_start", columns.start()),
-                new NameScope.Field("", "window_end", columns.end()),
-                new NameScope.Field("", "window_time", columns.buildTime()));
+                new NameScope.Field("", "window_start", undelay.apply(columns.start())),
+                new NameScope.Field("", "window_end", undelay.apply(columns.end())),
+                new NameScope.Field("", "window_time", undelay.apply(columns.buildTime())));
         // The columns of a stacked window replace those of the window below it.
         List<NameScope.Field> retained = source.scope().fields().stream()
                 .filter(field -> added.stream().noneMatch(other -> other.name().equals(field.name())))
@@ -128,19 +133,36 @@ final class WindowTableBinder {
                 : parameters.get(index);
     }
 
-    private void requireEventTime(Relation source) {
+    private Window delayWindow(Window window, long delayNanos) {
+        if (delayNanos != 0 && window.timeZone() != null) {
+            throw context.createUnsupportedError(
+                    call,
+                    "windows in a time zone need the event time of the join, which is %s later; select that sum and use it"
+                            .formatted(Duration.ofNanos(delayNanos)));
+        }
+        long periodNanos = kind == Window.Kind.CUMULATE ? window.sizeNanos() : window.slideNanos();
+        return new Window(
+                kind,
+                window.sizeNanos(),
+                window.slideNanos(),
+                (window.offsetNanos() + delayNanos) % periodNanos,
+                window.timeZone());
+    }
+
+    /** Returns how long joins have held the rows after the time that DESCRIPTOR names. */
+    private long bindTimeColumn(Relation source) {
         if (!(getArgument("timecol") instanceof SqlCall descriptor
                 && SqlNodes.getFunctionName(descriptor).equals("DESCRIPTOR")
                 && descriptor.operandCount() == 1)) {
             throw createSignatureError();
         }
         SqlNode column = descriptor.operand(0);
-        if (!new ExpressionBinder(context, source.scope())
-                .bindExpression(column)
-                .equals(source.eventTime())) {
+        Long delayNanos = source.findDelayNanos(new ExpressionBinder(context, source.scope()).bindExpression(column));
+        if (delayNanos == null) {
             throw context.createUnsupportedError(
                     column, "DESCRIPTOR must name the event time; " + source.describeEventTime());
         }
+        return delayNanos;
     }
 
     private Window bindIntervals() {

@@ -8,6 +8,7 @@ import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.StatefulOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,9 @@ final class ColdKeys {
     private long pageBytes;
     private long residentBytes;
 
+    /** No page has an earlier pending result. */
+    private long firstPendingNanos = Long.MAX_VALUE;
+
     ColdKeys(PageStore store) {
         this.store = store;
     }
@@ -83,6 +87,7 @@ final class ColdKeys {
         long[] entries = sortByHash(keys, indexes);
         List<Page> written = new ArrayList<>();
         IntArrayList keyCounts = new IntArrayList();
+        LongArrayList pendingNanos = new LongArrayList();
         ByteWriter buffer = new ByteWriter();
         long writtenBytes = 0;
         for (int start = 0, keyCount = 1; start < entries.length; ) {
@@ -94,6 +99,7 @@ final class ColdKeys {
             keys.writeSnapshot(buffer, pageIndexes);
             written.add(store.addColdPage(buffer.toSlice()));
             keyCounts.add(pageIndexes.length);
+            pendingNanos.add(keys.getPendingNanos(pageIndexes));
             writtenBytes += buffer.getLength();
             keyCount = Math.clamp(
                     (long) keyCount * TARGET_PAGE_BYTES / buffer.getLength(), 1, Math.min(2 * keyCount, MAX_PAGE_KEYS));
@@ -105,7 +111,10 @@ final class ColdKeys {
             estimate = Math.min(estimate, MAX_EXPANSION * written.get(i).getLength());
             largestBytes = Math.max(largestBytes, estimate);
             number = liveNumbers.nextClearBit(number);
-            addPage(number, new ColdPage(written.get(i), keyCounts.getInt(i), estimate, evictionNanos));
+            addPage(
+                    number,
+                    new ColdPage(
+                            written.get(i), keyCounts.getInt(i), estimate, evictionNanos, pendingNanos.getLong(i)));
             for (int end = next + keyCounts.getInt(i); next < end; next++) {
                 entries[next] = ColdKeyIndex.packPair(ColdKeyIndex.getHigh(entries[next]), number);
             }
@@ -156,6 +165,20 @@ final class ColdKeys {
         }
     }
 
+    /** Returns the pages that have a result before {@code timeNanos}, which the caller must drain. */
+    int[] takePendingPageNumbers(long timeNanos) {
+        if (firstPendingNanos >= timeNanos) {
+            return IntArrays.EMPTY_ARRAY;
+        }
+        firstPendingNanos = streamPageNumbers()
+                .mapToLong(number -> getPage(number).getPendingNanos())
+                .filter(nanos -> nanos >= timeNanos)
+                .reduce(Long.MAX_VALUE, Math::min);
+        return streamPageNumbers()
+                .filter(number -> getPage(number).getPendingNanos() < timeNanos)
+                .toArray();
+    }
+
     /** Forgets the keys that were evicted at or before {@code timeNanos}. */
     void dropPagesUntil(long timeNanos) {
         for (int number : streamPageNumbers().toArray()) {
@@ -194,7 +217,7 @@ final class ColdKeys {
                 ColdPage.filterByHash(ALL_KEYS, hash -> Arrays.binarySearch(hashes, hash) >= 0));
     }
 
-    private void drainPage(int number, PageConsumer target) {
+    void drainPage(int number, PageConsumer target) {
         ColdPage page = getPage(number);
         ByteSlice snapshot = page.getBytes().readBytes();
         dropPage(number);
@@ -208,6 +231,7 @@ final class ColdKeys {
             pages.set(number, page);
         }
         liveNumbers.set(number);
+        firstPendingNanos = Math.min(firstPendingNanos, page.getPendingNanos());
         pageBytes += page.getBytes().getLength();
         residentBytes += page.getResidentBytes();
     }

@@ -13,11 +13,13 @@ final class ColdPage {
     private final int keyCount;
     private final long residentBytes;
     private final long evictionNanos;
+    private final long pendingNanos;
     private int[] removedHashes = IntArrays.EMPTY_ARRAY;
     private boolean checkpointed;
 
     /** {@code residentBytes} estimates the memory of the keys in an operator, which had no row after {@code evictionNanos}. */
-    ColdPage(Page bytes, int keyCount, long residentBytes, long evictionNanos) {
+    ColdPage(Page bytes, int keyCount, long residentBytes, long evictionNanos, long pendingNanos) {
+        this.pendingNanos = pendingNanos;
         this.bytes = bytes;
         this.keyCount = keyCount;
         this.residentBytes = residentBytes;
@@ -66,6 +68,11 @@ final class ColdPage {
 
     long getEvictionNanos() {
         return evictionNanos;
+    }
+
+    /** Returns the time of the first result that the keys have without further input. */
+    long getPendingNanos() {
+        return pendingNanos;
     }
 
     void removeHashes(int[] hashes) {

@@ -53,7 +53,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     private long stepEndNanos = Long.MIN_VALUE;
     private long expiryNanos = Long.MIN_VALUE;
-    private long coldPendingNanos = Long.MAX_VALUE;
+
     private long largestPageBytes;
     private long loadedBytes;
     private long bytesAfterEviction;
@@ -147,8 +147,14 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     @Override
     public void finishStep(Step step) {
         running = true;
-        if (!coldKeys.isEmpty() && (plan.endsWindow(step) || coldPendingNanos < stepEndNanos)) {
+        if (!coldKeys.isEmpty() && plan.endsWindow(step)) {
             finishColdWindows(step);
+        }
+        for (int number : coldKeys.takePendingPageNumbers(stepEndNanos)) {
+            if (!memory.hasRoomFor(coldKeys.getPage(number).getResidentBytes())) {
+                limitLoadedKeys(step);
+            }
+            coldKeys.drainPage(number, this::restorePage);
         }
         super.finishStep(step);
         expireColdKeys();
@@ -172,7 +178,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     /** Moves all keys to disk. The frequent ones return with their next rows, so no order of use is tracked. */
     void evictKeys() {
-        coldPendingNanos = Math.min(coldPendingNanos, getInstance().getPendingNanos());
+
         StatefulOperator.KeyList keys = getInstance().listKeys();
         BitSet sliced = selectSlicedKeys(keys);
         int[] evicted = IntStream.range(0, keys.size())
@@ -279,12 +285,19 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     private void finishColdWindows(Step step) {
         boolean fits = memory.hasRoomFor(coldKeys.getResidentBytes());
         takeColdKeys().drainPages((snapshot, filter) -> {
-            if (!fits && charge.getBytes() - bytesAfterEviction > memory.getWorkingSetBytes()) {
-                getInstance().finishStep(step);
-                evictKeys();
+            if (!fits) {
+                limitLoadedKeys(step);
             }
             restorePage(snapshot, filter);
         });
+    }
+
+    /** Finishes {@code step} for the resident keys and evicts them, if they exceed the working set. */
+    private void limitLoadedKeys(Step step) {
+        if (charge.getBytes() - bytesAfterEviction > memory.getWorkingSetBytes()) {
+            getInstance().finishStep(step);
+            evictKeys();
+        }
     }
 
     /** Once per retention period, drops the pages that were evicted before that period. */
@@ -302,7 +315,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     private ColdKeys takeColdKeys() {
         ColdKeys taken = coldKeys;
-        coldPendingNanos = Long.MAX_VALUE;
+
         coldKeys = new ColdKeys(memory.getPages());
         return taken;
     }

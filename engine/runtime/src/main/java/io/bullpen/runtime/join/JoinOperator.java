@@ -141,7 +141,7 @@ public final class JoinOperator implements StatefulOperator {
             }
         }
         pendingKeyIds.size(remainingCount);
-        output.emitBatch();
+        output.finishStep();
         finishedNanos = endNanos;
         holdsRows = false;
         if ((long) left.getRowCount() + right.getRowCount() > compactionRowCount) {
@@ -156,11 +156,6 @@ public final class JoinOperator implements StatefulOperator {
     @Override
     public boolean holdsRows() {
         return holdsRows;
-    }
-
-    @Override
-    public long getPendingNanos() {
-        return pendingKeyIds.intStream().mapToLong(pendingNanos::getLong).min().orElse(NEVER);
     }
 
     @Override
@@ -211,6 +206,14 @@ public final class JoinOperator implements StatefulOperator {
             @Override
             public void writeSnapshot(ByteWriter target, int[] indexes) {
                 writeRows(target, toKeyIds(indexes), Long.MIN_VALUE);
+            }
+
+            @Override
+            public long getPendingNanos(int[] indexes) {
+                return Arrays.stream(toKeyIds(indexes))
+                        .mapToLong(pendingNanos::getLong)
+                        .min()
+                        .orElse(NEVER);
             }
 
             private int[] toKeyIds(int[] indexes) {

@@ -2,6 +2,8 @@ package io.bullpen.runtime.join;
 
 import static io.bullpen.runtime.join.RowStore.NONE;
 
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the results of a join as pairs of stored rows, and emits them in batches. A column is copied when it is read. */
 final class JoinOutput {
+    /** A step cannot be interrupted, so more pairs would stall the other queries of the task. */
+    private static final long MAX_STEP_PAIRS = 1 << 28;
+
     private final Join plan;
     private final KeyTable keyTable;
     private final RowStore left;
@@ -34,6 +39,7 @@ final class JoinOutput {
     private int[] rightRows = {};
     private int[] readableRows = {};
     private int count;
+    private long stepPairCount;
 
     /** Whether a pair of the current left row has been kept. That row may span batches. */
     private boolean matched;
@@ -84,7 +90,19 @@ final class JoinOutput {
         }
     }
 
-    void emitBatch() {
+    void finishStep() {
+        emitBatch();
+        stepPairCount = 0;
+    }
+
+    private void emitBatch() {
+        stepPairCount += count;
+        if (stepPairCount > MAX_STEP_PAIRS) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a join has more than %d pairs of rows in one step of one task; equate more columns, or shorten its interval"
+                            .formatted(MAX_STEP_PAIRS));
+        }
         if (count > 0 && conditionScope != null) {
             conditionScope.acceptBatch(count);
         }

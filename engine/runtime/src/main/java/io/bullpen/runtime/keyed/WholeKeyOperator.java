@@ -136,15 +136,6 @@ public abstract class WholeKeyOperator implements StatefulOperator {
     }
 
     @Override
-    public final long getPendingNanos() {
-        return IntStream.range(0, table.size())
-                        .filter(this::isLive)
-                        .mapToLong(this::findNextEndNanos)
-                        .reduce(Long.MAX_VALUE, Math::min)
-                - 1;
-    }
-
-    @Override
     public final void writeSnapshot(ByteWriter target) {
         writeRows(target, listLiveRows());
         table.takeChangedRows();
@@ -192,6 +183,14 @@ public abstract class WholeKeyOperator implements StatefulOperator {
             @Override
             public void writeSnapshot(ByteWriter target, int[] indexes) {
                 writeRows(target, streamRows(indexes).toArray());
+            }
+
+            @Override
+            public long getPendingNanos(int[] indexes) {
+                return streamRows(indexes)
+                                .mapToLong(WholeKeyOperator.this::findNextEndNanos)
+                                .reduce(Long.MAX_VALUE, Math::min)
+                        - 1;
             }
 
             private IntStream streamRows(int[] indexes) {
