@@ -8,6 +8,7 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.TopRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -115,6 +116,8 @@ final class DemandPushdown {
                             call -> aggregateColumns.add(call.call().aggregate().toReference()));
         } else if (operator instanceof PhysicalOperator.WindowMerge merge) {
             merge.calls().forEach(call -> aggregateColumns.add(call.toReference()));
+        } else if (operator instanceof PhysicalOperator.WholeKey keyed && !(keyed instanceof TopRows)) {
+            aggregateColumns.addAll(keyed.listStoredColumns());
         } else if (operator instanceof PhysicalOperator.Combining combining) {
             combining.inputColumns().stream()
                     .flatMap(List::stream)

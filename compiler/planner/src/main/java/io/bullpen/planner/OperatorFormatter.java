@@ -17,6 +17,8 @@ import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.ReferenceTable;
@@ -86,6 +88,16 @@ final class OperatorFormatter {
                 labelBounds(merge.windowStart(), merge.windowEnd());
                 yield "WindowMerge window=" + formatWindow(merge.window()) + " "
                         + formatAggregation(merge.keys(), merge.calls());
+            }
+            case SessionStarts starts -> {
+                labelsByColumnName.put(starts.sessionStart().name(), "session_start");
+                yield "SessionStarts gap=" + formatDuration(starts.gapNanos()) + " keys="
+                        + formatExpressions(starts.keys());
+            }
+            case SessionGroups sessions -> {
+                labelBounds(sessions.windowStart(), sessions.windowEnd());
+                yield "SessionGroups gap=" + formatDuration(sessions.gapNanos()) + " "
+                        + formatAggregation(sessions.groupKeys(), sessions.calls());
             }
             case TopRows top -> {
                 labelBounds(top.windowStart(), top.windowEnd());

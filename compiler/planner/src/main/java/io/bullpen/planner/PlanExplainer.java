@@ -171,6 +171,7 @@ final class PlanExplainer {
             case PhysicalOperator.WindowMerge merge ->
                 describeRequirement(node, new GroupKeys(merge.keys()).listColumns(), "");
             case TopRows top -> describeRequirement(node, top.keys(), "");
+            case PhysicalOperator.WholeKey keyed -> describeRequirement(node, keyed.keys(), ", event order");
             case PhysicalOperator.RowNumber rowNumber -> describeRequirement(node, rowNumber.keys(), ", rank order");
             case PhysicalOperator.Output output -> describeRequirement(node, output.keys(), ", result order");
             case PhysicalOperator.Join join -> describeRequirement(node, join.keys(), ", event order");

@@ -21,6 +21,8 @@ import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.physical.TopRows;
@@ -102,6 +104,7 @@ final class QueryNormalizer {
             case LogicalNode.LookupJoin join -> addJoin(join);
             case LogicalNode.Over over -> addOver(over);
             case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
+            case LogicalNode.SessionAggregate aggregate -> addSessionAggregate(aggregate);
             case LogicalNode.WindowTopN topN -> addTopN(topN);
             case LogicalNode.RowTopN topN -> addRowTopN(topN);
             case LogicalNode.Union union ->
@@ -182,6 +185,11 @@ final class QueryNormalizer {
                 .toList();
         Segment.Input input = finishInput(
                 over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
+        long keyTimeoutNanos = RequiredHistory.boundKeyLifetime(over);
+        if (over.sessionGapNanos() > 0) {
+            input = addSessionStarts(input, over.sessionGapNanos());
+            keyTimeoutNanos = Math.min(keyTimeoutNanos, over.sessionGapNanos());
+        }
         boolean sliced = segments.isEmpty() && query.strategy() == Strategy.TIME;
         if (segments.isEmpty() && query.placement().operatorGroup() != 0) {
             distinguishInput(List.of("group", query.placement().operatorGroup()));
@@ -193,8 +201,52 @@ final class QueryNormalizer {
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(new Segment.Over(
-                input, deriveStateId(inputName), startedCalls, sliced, RequiredHistory.boundKeyLifetime(over)));
+        segments.add(new Segment.Over(input, deriveStateId(inputName), startedCalls, sliced, keyTimeoutNanos));
+    }
+
+    /** Returns {@code input} with the start of each row's session as a further key. The sessions of a key are already adjacent. */
+    private Segment.Input addSessionStarts(Segment.Input input, long gapNanos) {
+        inputName = Digest.createName("session_starts", inputName, gapNanos);
+        var start = new ColumnReference(Digest.createName("session_start", inputName), PhysicalOperator.TIME.type());
+        List<Expression> keys =
+                Stream.concat(input.keys().stream(), Stream.of(start)).toList();
+        var order = new MergeOrder(keys, Objects.requireNonNull(input.order()).tieBreakers());
+        segments.add(new Segment.WholeKey(
+                input,
+                deriveStateId(inputName),
+                new SessionStarts(gapNanos, input.keys(), start, input.placement()),
+                new StreamProperties(input.placement(), order)));
+        return new Segment.Input(RowPipeline.EMPTY, keys, input.placement(), order);
+    }
+
+    private void addSessionAggregate(LogicalNode.SessionAggregate aggregate) {
+        List<AggregateCall> calls =
+                aggregate.calls().stream().map(bindings::resolveCall).toList();
+        Segment.Input input = finishInput(aggregate, listArguments(calls));
+        // The first session of a key begins with the first row that the query sees.
+        inputName = Digest.createName(
+                "sessions",
+                inputName,
+                aggregate.gapNanos(),
+                aggregate.windowEnd().type(),
+                query.startNanos());
+        GroupKeys keys = GroupKeys.of(input.keys(), scope);
+        bindGroupKeys(aggregate.keys(), keys);
+        var sessions = new SessionGroups(
+                aggregate.gapNanos(),
+                keys.keys(),
+                bindColumn(aggregate.windowStart(), "window_start"),
+                bindColumn(aggregate.windowEnd(), "window_end"),
+                bindGroupCalls(calls),
+                input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), sessions, provided));
+        scope = inputName;
+    }
+
+    private List<AggregateCall> bindGroupCalls(List<AggregateCall> calls) {
+        return calls.stream()
+                .map(call -> bindCall(call, Digest.createName("aggregate", scope, call)))
+                .toList();
     }
 
     private void addAggregate(LogicalNode.WindowAggregate aggregate) {
@@ -209,10 +261,9 @@ final class QueryNormalizer {
         bindGroupKeys(aggregate.keys(), keys);
         var bounds = new Segment.WindowBounds(
                 bindColumn(aggregate.windowStart(), "window_start"), bindColumn(aggregate.windowEnd(), "window_end"));
-        List<AggregateCall> namedCalls = new ArrayList<>();
-        calls.forEach(call -> namedCalls.add(bindCall(call, Digest.createName("aggregate", scope, call))));
+
         segments.add(new Segment.Aggregate(
-                input, deriveStateId(inputName), aggregate.window(), keys, bounds, namedCalls, twoPhase));
+                input, deriveStateId(inputName), aggregate.window(), keys, bounds, bindGroupCalls(calls), twoPhase));
         scope = inputName;
         omitPartialWindows(aggregate, bounds.start());
     }

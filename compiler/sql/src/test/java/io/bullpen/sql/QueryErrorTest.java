@@ -44,6 +44,9 @@ class QueryErrorTest {
             SELECT SUM(^MAX(i)) FROM WINDOWS GROUP BY window_end | 42803 | subquery
             ^SELECT window_end FROM WINDOWS | 0A000 | GROUP BY
             ^SELECT i FROM WINDOWS | 0A000 | GROUP BY
+            SELECT s FROM SESSION(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY) ^GROUP BY s, window_end | 0A000 | PARTITION BY
+            SELECT 1 FROM ^TUMBLE(TABLE events PARTITION BY s, DESCRIPTOR(t), INTERVAL '1' DAY) | 42883 | TUMBLE(TABLE t, DESCRIPTOR
+            SELECT SUM(i) OVER (PARTITION BY ^SESSION(l, INTERVAL '1' DAY) ORDER BY t) FROM events | 0A000 | use "t"
             SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY window_start) FROM WINDOWS | 0A000 | window columns
             SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY, ^'New York') | 22023 | 'America/New_York'
             SELECT 1 FROM TUMBLE(TABLE events, DESCRIPTOR(^i), INTERVAL '1' DAY) | 0A000 | use "t"

@@ -12,6 +12,8 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -109,6 +111,9 @@ public final class RowEstimator {
                         input,
                         1);
             case PhysicalOperator.WindowMerge merge -> applyMerge(merge.window(), input);
+            case SessionGroups sessions ->
+                applyAggregation(
+                        new RowEstimate.Groups(sessions.keys(), sessions.gapNanos(), sessions.gapNanos()), input, 1);
             case TopRows top -> applyTopRows(top, input);
             case PhysicalOperator.Join _ -> input.selectRows(0.5, RowSample.NONE);
             case PhysicalOperator.Scan _,
@@ -117,6 +122,7 @@ public final class RowEstimator {
                     PhysicalOperator.RankFilter _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
+                    SessionStarts _,
                     PhysicalOperator.Output _ -> input;
         };
     }

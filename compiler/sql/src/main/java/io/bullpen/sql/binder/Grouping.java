@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -62,6 +63,9 @@ final class Grouping {
         if (ungrouped == null || terms.stream().noneMatch(ungrouped::identifiesWindow)) {
             throw createUnwindowedError(context, clause);
         }
+        if (ungrouped.sessionKeys() != null) {
+            requireSessionKeys(clause, terms, ungrouped, ungrouped.sessionKeys());
+        }
         Window definition = ungrouped.window();
         // The results of one window are those in its last slide.
         return createWindowColumns(
@@ -74,6 +78,22 @@ final class Grouping {
                                 definition.timeZone())
                         : definition,
                 ungrouped.end().type());
+    }
+
+    private void requireSessionKeys(
+            SqlNode clause, List<Expression> terms, WindowColumns sessions, List<Expression> sessionKeys) {
+        if (sessions.grouped()) {
+            throw context.createUnsupportedError(
+                    clause, "results of sessions cannot be grouped again; apply TUMBLE to their window_time");
+        }
+        if (!terms.stream()
+                .filter(term -> !sessions.isWindowColumn(term))
+                .collect(Collectors.toSet())
+                .equals(Set.copyOf(sessionKeys))) {
+            throw context.createUnsupportedError(
+                    clause,
+                    "GROUP BY must have the same keys as SESSION; list them in SESSION(TABLE t PARTITION BY (keys), ...)");
+        }
     }
 
     private WindowColumns bindBounds(WindowColumns ungrouped) {
@@ -89,7 +109,7 @@ final class Grouping {
                         .toReference();
         resultsByKey.put(ungrouped.start(), start);
         resultsByKey.put(ungrouped.end(), window.end());
-        return new WindowColumns(ungrouped.window(), start, window.end(), true);
+        return ungrouped.withValues(start, window.end());
     }
 
     private WindowColumns createWindowColumns(Window definition, SqlType boundType) {
@@ -156,13 +176,21 @@ final class Grouping {
 
     /** Builds the aggregation of the calls bound so far. Its scope serves only to name the window's time. */
     Relation buildRelation() {
-        LogicalNode node = new LogicalNode.WindowAggregate(
-                input.node(),
-                window.window(),
-                List.copyOf(keys),
-                window.start(),
-                window.end(),
-                List.copyOf(calls.values()));
+        LogicalNode node = resultWindow.isSession()
+                ? new LogicalNode.SessionAggregate(
+                        input.node(),
+                        window.window().sizeNanos(),
+                        List.copyOf(keys),
+                        window.start(),
+                        window.end(),
+                        List.copyOf(calls.values()))
+                : new LogicalNode.WindowAggregate(
+                        input.node(),
+                        window.window(),
+                        List.copyOf(keys),
+                        window.start(),
+                        window.end(),
+                        List.copyOf(calls.values()));
         if (input.isStored()) {
             return new Relation(node, NameScope.EMPTY, null, null);
         }

@@ -80,14 +80,17 @@ final class InputProjection {
                 .toList();
         if (first == null
                 || windows.size() < inputs.size()
-                || !windows.stream().allMatch(columns -> columns.window().equals(first.window()))) {
+                || !windows.stream()
+                        .allMatch(columns ->
+                                columns.window().equals(first.window()) && columns.isSession() == first.isSession())) {
             return null;
         }
         return new WindowColumns(
                 first.window(),
                 addColumn(windows.stream().<Expression>map(WindowColumns::start).toList(), false),
                 addColumn(windows.stream().<Expression>map(WindowColumns::end).toList(), false),
-                first.grouped());
+                first.grouped(),
+                first.sessionKeys());
     }
 
     /** A constant shift of a time follows the projection, so that window_time and shifted event times stay recognizable. */

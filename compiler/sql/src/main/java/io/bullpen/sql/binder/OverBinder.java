@@ -1,6 +1,7 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.Aggregates;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -52,10 +53,14 @@ final class OverBinder {
         AggregateSyntax syntax = AggregateSyntax.of(over.operand(0));
         validateModifiers(syntax);
         WindowSpecification window = WindowSpecification.resolveWindow(over.operand(1), definitions);
-        List<Expression> keys =
-                window.partitionBy().stream().map(binder).distinct().toList();
+        List<Expression> keys = window.partitionBy().stream()
+                .map(this::bindPartitionTerm)
+                .distinct()
+                .toList();
         WindowColumns columns = input.window();
-        if (columns != null && keys.stream().anyMatch(columns::identifiesWindow)) {
+        if (columns != null
+                && keys.stream().anyMatch(columns::identifiesWindow)
+                && keys.stream().noneMatch(OverBinder::isSessionGap)) {
             return bindRanking(
                     syntax,
                     window,
@@ -78,6 +83,25 @@ final class OverBinder {
                 syntax.bindAggregate(
                         binder, call -> addCall(keys, new OverCall(applyNullTreatment(syntax, call), frame, 0)));
         };
+    }
+
+    /** Binds {@code SESSION(event_time, gap)} to its gap, which no other key can be. */
+    private Expression bindPartitionTerm(SqlNode term) {
+        if (!(term instanceof SqlCall call && SqlNodes.getFunctionName(call).equals("SESSION"))) {
+            return binder.apply(term);
+        }
+        if (call.operandCount() != 2 || input.findDelayNanos(binder.apply(call.operand(0))) == null) {
+            throw context.createUnsupportedError(
+                    call, "SESSION takes the event time and a gap; " + input.describeEventTime());
+        }
+        return new ExpressionBinder(context, NameScope.EMPTY)
+                .bindExpression(
+                        call.operand(1),
+                        gap -> Literals.ofInterval(WindowTableBinder.requireLength(gap, "the gap of SESSION", 1)));
+    }
+
+    private static boolean isSessionGap(Expression key) {
+        return key.type().kind() == TypeKind.INTERVAL;
     }
 
     private static AggregateCall applyNullTreatment(AggregateSyntax syntax, AggregateCall call) {
@@ -215,8 +239,16 @@ final class OverBinder {
     Relation appendNodes(Relation relation) {
         LogicalNode node = relation.node();
         for (Map.Entry<List<Expression>, Map<OverCall, OverCall>> entry : callsByKey.entrySet()) {
+            long gapNanos = entry.getKey().stream()
+                    .filter(OverBinder::isSessionGap)
+                    .mapToLong(gap -> Literals.requireIntervalNanos(gap, "the gap"))
+                    .min()
+                    .orElse(0);
             node = new LogicalNode.Over(
-                    node, entry.getKey(), List.copyOf(entry.getValue().values()));
+                    node,
+                    entry.getKey().stream().filter(key -> !isSessionGap(key)).toList(),
+                    List.copyOf(entry.getValue().values()),
+                    gapNanos);
         }
         Relation ranked = relation.withNode(node);
         for (Map.Entry<Ranking, ColumnReference> entry : ranks.entrySet()) {

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -48,6 +50,11 @@ record Relation(
         if (window == null || window.grouped()) {
             return withNode(new LogicalNode.WindowTopN(node, keys, order, Integer.MAX_VALUE, rank, function));
         }
+        if (window.isSession()) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the rows of SESSION must be aggregated; add GROUP BY window_start, window_end");
+        }
         context.markComputable(window);
         List<ColumnReference> columns = scope.collectColumns().stream()
                 .filter(column -> !window.isWindowColumn(column))
@@ -66,7 +73,7 @@ record Relation(
                         function),
                 scope,
                 window.buildTime(),
-                new WindowColumns(window.window(), window.start(), window.end(), true));
+                window.withValues(window.start(), window.end()));
     }
 
     /** Returns how long joins have held the rows after {@code time}, or null unless that is or was their event time. */

@@ -4,9 +4,35 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The columns that a window table function adds. {@code grouped} is true once GROUP BY has given them values. */
-record WindowColumns(Window window, ColumnReference start, ColumnReference end, boolean grouped) {
+/**
+ * The columns that a window table function adds.
+ *
+ * @param window for sessions, it has only their gap, as its size
+ * @param grouped true once GROUP BY or a ranking has given the columns values
+ * @param sessionKeys the PARTITION BY of SESSION, or null for another function
+ */
+record WindowColumns(
+        Window window,
+        ColumnReference start,
+        ColumnReference end,
+        boolean grouped,
+        @Nullable List<Expression> sessionKeys) {
+    WindowColumns(Window window, ColumnReference start, ColumnReference end, boolean grouped) {
+        this(window, start, end, grouped, null);
+    }
+
+    /** Returns the columns of results that have these windows, and the given bounds. */
+    WindowColumns withValues(ColumnReference newStart, ColumnReference newEnd) {
+        return new WindowColumns(window, newStart, newEnd, true, sessionKeys);
+    }
+
+    boolean isSession() {
+        return sessionKeys != null;
+    }
+
     /** Returns {@code window_time}: the last instant of the window that the type of its bounds can represent. */
     Expression buildTime() {
         return Arithmetic.applyInterval(
@@ -14,16 +40,20 @@ record WindowColumns(Window window, ColumnReference start, ColumnReference end, 
     }
 
     boolean hasConstantSize() {
-        return window.timeZone() == null && (window.kind() == Window.Kind.TUMBLE || window.kind() == Window.Kind.HOP);
+        return !isSession()
+                && window.timeZone() == null
+                && (window.kind() == Window.Kind.TUMBLE || window.kind() == Window.Kind.HOP);
     }
 
+    /** Sessions with one end can have different starts, so that of a result is an ordinary column. */
     boolean isWindowColumn(Expression expression) {
-        return ShiftedTime.of(expression).base().equals(start) || identifiesWindow(expression);
+        return (ShiftedTime.of(expression).base().equals(start) && !(grouped && isSession()))
+                || identifiesWindow(expression);
     }
 
     /** Returns true if {@code expression} increases from each window to the next. */
     boolean identifiesWindow(Expression expression) {
         Expression base = ShiftedTime.of(expression).base();
-        return base.equals(end) || (base.equals(start) && window.kind() != Window.Kind.CUMULATE);
+        return base.equals(end) || (base.equals(start) && window.kind() != Window.Kind.CUMULATE && !isSession());
     }
 }

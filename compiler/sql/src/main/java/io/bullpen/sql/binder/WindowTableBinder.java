@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -21,9 +22,10 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a call of TUMBLE, HOP or CUMULATE. It adds no node, because GROUP BY later applies the window. */
+/** Binds a call of TUMBLE, HOP, CUMULATE or SESSION. It adds no node, because GROUP BY later applies the window. */
 final class WindowTableBinder {
     private static final int MAX_LENGTH_DAYS = 366;
     private static final long MAX_LENGTH_NANOS =
@@ -34,9 +36,9 @@ final class WindowTableBinder {
 
     private final BindingContext context;
     private final SqlCall call;
-    private final Window.Kind kind;
+    private final String function;
 
-    /** The parameter names in order. The last two are optional. */
+    /** The parameter names in order. Those from the offset on are optional. */
     private final List<String> parameters;
 
     private final Map<String, SqlNode> arguments = new HashMap<>();
@@ -44,37 +46,45 @@ final class WindowTableBinder {
     WindowTableBinder(BindingContext context, SqlCall call) {
         this.context = context;
         this.call = call;
-        String name = SqlNodes.getFunctionName(call);
-        parameters = switch (name) {
+        function = SqlNodes.getFunctionName(call);
+        parameters = switch (function) {
             case "TUMBLE" -> List.of("data", "timecol", "size", "offset", TIME_ZONE);
             case "HOP" -> List.of("data", "timecol", "slide", "size", "offset", TIME_ZONE);
             case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset", TIME_ZONE);
+            case "SESSION" -> List.of("data", "timecol", "gap");
             default ->
                 throw context.createUnsupportedError(
-                        call, "table function %s is not supported; use TUMBLE, HOP or CUMULATE".formatted(name));
+                        call,
+                        "table function %s is not supported; use TUMBLE, HOP, CUMULATE or SESSION".formatted(function));
         };
-        kind = Window.Kind.valueOf(name);
     }
 
     /** Binds the call. {@code sourceBinder} binds its table argument. */
     Relation bindWindow(Function<SqlNode, Relation> sourceBinder) {
         collectArguments();
-        Relation source = sourceBinder.apply(SqlNodes.unwrapCall(getArgument("data"), SqlKind.EXPLICIT_TABLE));
+        SqlNode table = SqlNodes.unwrapCall(getArgument("data"), SqlKind.SET_SEMANTICS_TABLE);
+        Relation source = sourceBinder.apply(SqlNodes.unwrapCall(table, SqlKind.EXPLICIT_TABLE));
         requireGrouped(context, call, source);
+        List<Expression> sessionKeys = bindSessionKeys(source);
         // The windows of delayed rows are as much later, and their columns undo that.
         long delayNanos = bindTimeColumn(source);
-        Window window = delayWindow(bindIntervals(), delayNanos);
+        Window window =
+                sessionKeys == null ? delayWindow(bindIntervals(Window.Kind.valueOf(function)), delayNanos) : bindGap();
         UnaryOperator<Expression> undelay =
                 time -> delayNanos == 0 ? time : Arithmetic.applyInterval(ScalarFunction.SUBTRACT, time, delayNanos);
+        int timePrecision = sessionKeys == null
+                ? 0
+                : Objects.requireNonNull(source.eventTime()).type().precision();
         int precision = LongStream.of(window.sizeNanos(), window.slideNanos(), window.offsetNanos())
                 .mapToInt(Timestamps::computePrecision)
-                .reduce(MIN_BOUND_PRECISION, Math::max);
+                .reduce(Math.max(MIN_BOUND_PRECISION, timePrecision), Math::max);
         SqlType type = SqlType.ofTimestamp(precision);
         WindowColumns columns = new WindowColumns(
                 window,
                 context.createUngroupedBound("window_start", type),
                 context.createUngroupedBound("window_end", type),
-                false);
+                false,
+                sessionKeys);
         List<NameScope.Field> added = List.of(
                 new NameScope.Field("", "window_start", undelay.apply(columns.start())),
                 new NameScope.Field("", "window_end", undelay.apply(columns.end())),
@@ -93,7 +103,10 @@ final class WindowTableBinder {
             throw context.createUnsupportedError(
                     node,
                     "the rows of %s must be aggregated; add GROUP BY window_start, window_end"
-                            .formatted(window.window().kind()));
+                            .formatted(
+                                    window.isSession()
+                                            ? "SESSION"
+                                            : window.window().kind()));
         }
     }
 
@@ -140,9 +153,9 @@ final class WindowTableBinder {
                     "windows in a time zone need the event time of the join, which is %s later; select that sum and use it"
                             .formatted(Duration.ofNanos(delayNanos)));
         }
-        long periodNanos = kind == Window.Kind.CUMULATE ? window.sizeNanos() : window.slideNanos();
+        long periodNanos = window.kind() == Window.Kind.CUMULATE ? window.sizeNanos() : window.slideNanos();
         return new Window(
-                kind,
+                window.kind(),
                 window.sizeNanos(),
                 window.slideNanos(),
                 (window.offsetNanos() + delayNanos) % periodNanos,
@@ -165,7 +178,24 @@ final class WindowTableBinder {
         return delayNanos;
     }
 
-    private Window bindIntervals() {
+    private @Nullable List<Expression> bindSessionKeys(Relation source) {
+        SqlNode data = getArgument("data");
+        boolean session = function.equals("SESSION");
+        if (!(data instanceof SqlCall table && table.getKind() == SqlKind.SET_SEMANTICS_TABLE)) {
+            return session ? List.of() : null;
+        }
+        if (!session || !table.<SqlNodeList>operand(2).isEmpty()) {
+            throw createSignatureError();
+        }
+        return new ExpressionBinder(context, source.scope()).bindExpressions(table.<SqlNodeList>operand(1));
+    }
+
+    private Window bindGap() {
+        long gapNanos = bindLength("gap", 1);
+        return new Window(Window.Kind.TUMBLE, gapNanos, gapNanos, 0);
+    }
+
+    private Window bindIntervals(Window.Kind kind) {
         long sizeNanos = bindLength("size", 1);
         long slideNanos = bindLength(parameters.get(2), 1);
         long offsetNanos = arguments.containsKey("offset") ? bindLength("offset", -MAX_LENGTH_NANOS) : 0;
@@ -215,7 +245,7 @@ final class WindowTableBinder {
         return new ExpressionBinder(context, NameScope.EMPTY)
                 .bindExpression(
                         getArgument(parameter),
-                        interval -> requireLength(interval, "the " + parameter + " of " + kind, minimumNanos));
+                        interval -> requireLength(interval, "the " + parameter + " of " + function, minimumNanos));
     }
 
     private SqlNode getArgument(String parameter) {
@@ -227,11 +257,13 @@ final class WindowTableBinder {
     }
 
     private QueryException createSignatureError() {
-        String intervals = String.join(", ", parameters.subList(2, parameters.indexOf("offset")));
+        String signature = function.equals("SESSION")
+                ? "TABLE t [PARTITION BY (keys)], DESCRIPTOR(time_column), gap"
+                : "TABLE t, DESCRIPTOR(time_column), %s [, offset] [, 'time zone']"
+                        .formatted(String.join(", ", parameters.subList(2, parameters.indexOf("offset"))));
         return context.createError(
                 call,
                 SqlState.UNDEFINED_FUNCTION,
-                "the arguments of %1$s are invalid; write %1$s(TABLE t, DESCRIPTOR(time_column), %2$s [, offset] [, 'time zone'])"
-                        .formatted(kind, intervals));
+                "the arguments of %1$s are invalid; write %1$s(%2$s)".formatted(function, signature));
     }
 }

@@ -118,12 +118,19 @@ public sealed interface LogicalNode {
         }
     }
 
-    /** Appends one column per call. */
+    /**
+     * Appends one column per call.
+     *
+     * @param sessionGapNanos unless 0, no frame extends across a gap of at least this length between the rows of a key
+     */
     @Stored("Over")
     record Over(
             @Stored("input") LogicalNode input,
             @Stored("keys") List<Expression> keys,
-            @Stored("calls") List<OverCall> calls)
+            @Stored("calls") List<OverCall> calls,
+
+            @Stored(value = "sessionGapNanos", defaultJson = "0")
+            long sessionGapNanos)
             implements LogicalNode {
         @Override
         public List<LogicalNode> getInputs() {
@@ -132,7 +139,7 @@ public sealed interface LogicalNode {
 
         @Override
         public LogicalNode withInputs(List<LogicalNode> inputs) {
-            return new Over(inputs.getFirst(), keys, calls);
+            return new Over(inputs.getFirst(), keys, calls, sessionGapNanos);
         }
 
         @Override
@@ -178,6 +185,41 @@ public sealed interface LogicalNode {
         @Override
         public TimeRequirements getTimeRequirements() {
             return new TimeRequirements(List.of(window), List.of());
+        }
+    }
+
+    /**
+     * Is {@link WindowAggregate} for sessions. The session of a key starts at a row, and ends {@code gapNanos} after its last row. Times
+     * are first rounded down to the precision of the bounds.
+     */
+    @Stored("SessionAggregate")
+    record SessionAggregate(
+            @Stored("input") LogicalNode input,
+            @Stored("gapNanos") long gapNanos,
+            @Stored("keys") List<NamedExpression> keys,
+            @Stored("windowStart") ColumnReference windowStart,
+            @Stored("windowEnd") ColumnReference windowEnd,
+            @Stored("calls") List<AggregateCall> calls)
+            implements LogicalNode {
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
+
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new SessionAggregate(inputs.getFirst(), gapNanos, keys, windowStart, windowEnd, calls);
+        }
+
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            return List.of(new InputRequirements(
+                    keys.stream().map(NamedExpression::expression).toList(), Order.SEQUENTIAL, List.of()));
+        }
+
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return TimeRequirements.ofIdleTime(gapNanos);
         }
     }
 

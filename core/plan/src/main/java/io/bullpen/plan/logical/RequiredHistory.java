@@ -58,6 +58,7 @@ public final class RequiredHistory {
                         .reduce(0, Math::max);
                 yield Math.min(frameNanos, boundKeyLifetime(over));
             }
+            case LogicalNode.SessionAggregate _ -> UNBOUNDED;
             case LogicalNode.StreamJoin join -> join.range().getRetentionNanos();
             case LogicalNode.Scan _,
                     LogicalNode.Union _,
@@ -103,6 +104,8 @@ public final class RequiredHistory {
                                 || aggregate.windowEnd().name().equals(name)
                         ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
+            case LogicalNode.SessionAggregate sessions ->
+                sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
             case LogicalNode.RowTopN topN ->
                 addBounds(
                         new WindowGrid(topN.window()).computeMaxLengthNanos(),

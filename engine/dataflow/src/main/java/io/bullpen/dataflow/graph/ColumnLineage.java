@@ -4,6 +4,8 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.SequenceLayout;
 import java.util.Collections;
@@ -44,6 +46,7 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
+            case SessionGroups sessions -> computed.addAll(sessions.listStoredColumns());
             case TopRows top -> {
                 return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
             }
@@ -57,6 +60,7 @@ record ColumnLineage(
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
                     PhysicalOperator.RowNumber _,
+                    SessionStarts _,
                     PhysicalOperator.Output _ -> {
                 return this;
             }

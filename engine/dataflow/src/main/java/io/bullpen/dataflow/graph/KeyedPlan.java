@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.runtime.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,12 @@ record KeyedPlan(
             case PhysicalOperator.Over over ->
                 new KeyedPlan(over.keys(), List.of(), over.placement(), null, over.getRetentionNanos());
             case PhysicalOperator.WholeKey keyed ->
-                new KeyedPlan(keyed.keys(), List.of(), keyed.placement(), null, Long.MAX_VALUE);
+                new KeyedPlan(
+                        keyed.keys(),
+                        List.of(),
+                        keyed.placement(),
+                        null,
+                        keyed instanceof SessionStarts starts ? starts.gapNanos() : Long.MAX_VALUE);
             case PhysicalOperator.Join join ->
                 new KeyedPlan(
                         join.keys(),

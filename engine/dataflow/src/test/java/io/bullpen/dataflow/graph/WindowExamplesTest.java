@@ -73,6 +73,20 @@ class WindowExamplesTest {
         assertResults(query.formatted(""), "07 09:30 3, 08 09:30 12, 09 09:30 16");
     }
 
+    @Test
+    void startsASessionAtTheEndOfThePreviousOne() {
+        addRows("a 1 0, b 2 1, a 4 1.999, a 8 3.999, b 16 9");
+
+        assertResults("""
+                SELECT k, DATE_FORMAT(window_start, 'ss.SSS'), DATE_FORMAT(window_end, 'ss.SSS'), SUM(v)
+                FROM TABLE(SESSION(DATA => TABLE events PARTITION BY k, TIMECOL => DESCRIPTOR(t), GAP => INTERVAL '2' SECOND))
+                GROUP BY k, window_start, window_end
+                """, "b 01.000 03.000 2, a 00.000 03.999 5, a 03.999 05.999 8, b 09.000 11.000 16");
+        assertResults(
+                "SELECT SUM(v) OVER (PARTITION BY k, SESSION(t, INTERVAL '2' SECOND) ORDER BY t) FROM events",
+                "1, 2, 5, 8, 16");
+    }
+
     /** Adds rows that are written as their key, value and second. */
     private void addRows(String text) {
         for (String row : text.split(", ", -1)) {

@@ -8,6 +8,8 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
@@ -61,6 +63,8 @@ public abstract class WholeKeyOperator implements StatefulOperator {
     public static StatefulOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream) {
         return switch (plan) {
             case TopRows top -> new TopRowsOperator(top, input, downstream);
+            case SessionStarts starts -> new SessionStartsOperator(starts, input, downstream);
+            case SessionGroups sessions -> new SessionGroupsOperator(sessions, input, downstream);
         };
     }
 
@@ -98,6 +102,14 @@ public abstract class WholeKeyOperator implements StatefulOperator {
 
     void restoreBlock(ByteReader source, KeyFilter filter) {
         table.restoreBlock(source, filter, hasOneRowPerKey());
+    }
+
+    /** Gives each result the key of its row, as {@code columns}. */
+    final void defineKeyColumns(List<ColumnReference> columns) {
+        for (ColumnReference column : columns) {
+            int keyIndex = columns.indexOf(column);
+            output.defineStored(column, () -> table.getKeys().getColumn(keyIndex));
+        }
     }
 
     final boolean isLive(int row) {

@@ -79,7 +79,7 @@ final class QuerySuccession {
         Optional<Partitioning> reusable = StateReuse.findPartitioning(writer.query(), draft.plan(), strategy);
         if (reusable.isEmpty()) {
             return writer.hasRecordedEnd()
-                            || !draft.plan().getTimeRequirements().frames().isEmpty()
+                            || !draft.plan().getTimeRequirements().dependsOnlyOnWindows()
                             || !draft.plan()
                                     .listNodes(LogicalNode.StreamJoin.class)
                                     .isEmpty()

@@ -38,6 +38,7 @@ final class PreviewSteps {
                                 .map(WindowGrid::new)
                                 .mapToLong(WindowGrid::computeMaxLengthNanos)
                                 .sum()
+                        + plan.getTimeRequirements().idleNanos()
                         + plan.root().getDelayNanos());
     }
 

@@ -73,6 +73,9 @@ final class SimulatedClient {
                     + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end, name ORDER BY amount DESC) <= 2",
             "SELECT * FROM " + TUMBLE
                     + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY 10 / amount) <= 3",
+            "SELECT name, window_start, window_end, COUNT(DISTINCT amount) AS c, LAST_VALUE(amount) AS l"
+                    + " FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '0.5' SECOND) GROUP BY name, window_start, window_end",
+            "SELECT name, SUM(amount) OVER (PARTITION BY name, SESSION(event_time, INTERVAL '0.5' SECOND) ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS v FROM events",
             "SELECT name, amount, event_time FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY name, amount ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) = 1",
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.reference.expression.BoxedValues;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,10 @@ public record EventRow(
                 ? Integer.compare(left.partition, right.partition)
                 : Long.compare(left.offset, right.offset);
     };
+
+    /** The order of the groups of windows. */
+    static final Comparator<EventRow> WINDOW_ORDER =
+            Comparator.comparingLong(EventRow::timeNanos).thenComparing(EventRow::key, BoxedValues::compareKeys);
 
     public static EventRow ofSource(long timeNanos, int partition, long offset, @Nullable Object[] values) {
         return new EventRow(timeNanos, partition, offset, List.of(), values);

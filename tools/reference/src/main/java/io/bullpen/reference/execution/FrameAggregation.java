@@ -13,9 +13,12 @@ final class FrameAggregation implements RowOperator {
     private final List<OverCall> calls;
     private final KeyedInput input;
     private final Map<List<@Nullable Object>, FrameContents[]> framesByKey = new HashMap<>();
+    private final long sessionGapNanos;
+    private final Map<List<@Nullable Object>, Long> lastTimesByKey = new HashMap<>();
 
     FrameAggregation(LogicalNode.Over node, Interpreter interpreter, Parallelism parallelism) {
         calls = node.calls();
+        sessionGapNanos = node.sessionGapNanos();
         input = new KeyedInput(
                 interpreter.bindExpressions(node.keys()),
                 calls.stream()
@@ -33,12 +36,22 @@ final class FrameAggregation implements RowOperator {
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), peers -> {
+            if (sessionGapNanos > 0) {
+                peers.forEach(entry -> resetAfterGap(entry.row()));
+            }
             peers.forEach(entry -> appendRow(entry, /* includesLaterPeers= */ true));
             for (KeyedInput.Entry entry : peers) {
                 appendRow(entry, /* includesLaterPeers= */ false);
                 output.addRow(entry.row().appendValues(computeResults(entry)));
             }
         });
+    }
+
+    private void resetAfterGap(EventRow row) {
+        Long lastNanos = lastTimesByKey.put(row.key(), row.timeNanos());
+        if (lastNanos != null && Long.compareUnsigned(row.timeNanos() - lastNanos, sessionGapNanos) >= 0) {
+            framesByKey.remove(row.key());
+        }
     }
 
     private void appendRow(KeyedInput.Entry entry, boolean includesLaterPeers) {

@@ -4,8 +4,6 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Interpreter;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +21,7 @@ final class GroupAggregation implements RowOperator {
     private final Parallelism parallelism;
     private final NavigableMap<Long, OpenWindow> windowsByEnd = new TreeMap<>();
 
-    private record OpenWindow(long startNanos, long endNanos, Map<List<@Nullable Object>, RunningAggregate[]> groups) {}
+    private record OpenWindow(long startNanos, long endNanos, Map<List<@Nullable Object>, GroupContents> groups) {}
 
     GroupAggregation(
             LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
@@ -54,7 +52,8 @@ final class GroupAggregation implements RowOperator {
             OpenWindow finished = windowsByEnd.pollFirstEntry().getValue();
             finished.groups().entrySet().stream()
                     .sorted(Map.Entry.comparingByKey(BoxedValues::compareKeys))
-                    .forEach(group -> output.addRow(computeResult(finished, group.getKey(), group.getValue())));
+                    .forEach(group -> output.addRow(group.getValue()
+                            .computeResult(group.getKey(), finished.startNanos(), finished.endNanos())));
         }
     }
 
@@ -69,31 +68,9 @@ final class GroupAggregation implements RowOperator {
 
     private void addEntries(OpenWindow open, List<KeyedInput.Entry> entries) {
         for (KeyedInput.Entry entry : entries) {
-            RunningAggregate[] aggregates =
-                    open.groups().computeIfAbsent(entry.row().key(), _ -> createAggregates());
-            for (int index = 0; index < aggregates.length; index++) {
-                Object argument = entry.arguments()[index];
-                if (argument != null) {
-                    aggregates[index].addValue(argument);
-                }
-            }
+            open.groups()
+                    .computeIfAbsent(entry.row().key(), _ -> new GroupContents(calls))
+                    .addEntry(entry);
         }
-    }
-
-    private RunningAggregate[] createAggregates() {
-        RunningAggregate[] aggregates = new RunningAggregate[calls.size()];
-        Arrays.setAll(aggregates, index -> RunningAggregate.createGrowing(calls.get(index), 0));
-        return aggregates;
-    }
-
-    private static EventRow computeResult(
-            OpenWindow window, List<@Nullable Object> key, RunningAggregate[] aggregates) {
-        List<@Nullable Object> values = new ArrayList<>(key);
-        values.add(window.startNanos());
-        values.add(window.endNanos());
-        for (RunningAggregate aggregate : aggregates) {
-            values.add(aggregate.computeResult());
-        }
-        return EventRow.ofWindow(window.endNanos(), key, values.toArray());
     }
 }

@@ -20,6 +20,9 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
                     keyedNodes.add(
                             new KeyedNode(node, aggregate.input(), RowOperators.listExpressions(aggregate.keys())));
                 case LogicalNode.WindowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
+                case LogicalNode.SessionAggregate sessions ->
+                    keyedNodes.add(
+                            new KeyedNode(node, sessions.input(), RowOperators.listExpressions(sessions.keys())));
                 case LogicalNode.RowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
                 case LogicalNode.StreamJoin join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
                 case LogicalNode.Union union ->

@@ -65,6 +65,8 @@ final class RowOperators {
                         createInterpreter(aggregate.input()),
                         startNanos + node.getDelayNanos(),
                         parallelism);
+            case LogicalNode.SessionAggregate sessions ->
+                new SessionAggregation(sessions, createInterpreter(sessions.input()), parallelism);
             case LogicalNode.RowTopN topN ->
                 new RowRanking(topN, createInterpreter(topN.input()), startNanos + node.getDelayNanos());
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
@@ -172,6 +174,15 @@ final class RowOperators {
         });
     }
 
+    private static Stream<String> streamGroupNames(
+            List<NamedExpression> keys, ColumnReference start, ColumnReference end, List<AggregateCall> calls) {
+        return Stream.of(
+                        keys.stream().map(NamedExpression::name),
+                        Stream.of(start.name(), end.name()),
+                        calls.stream().map(AggregateCall::name))
+                .flatMap(names -> names);
+    }
+
     static Stream<String> streamColumnNames(LogicalNode node) {
         return switch (node) {
             case LogicalNode.Union union -> streamColumnNames(union.inputs().getFirst());
@@ -187,13 +198,9 @@ final class RowOperators {
                         streamColumnNames(over.input()),
                         over.calls().stream().map(call -> call.aggregate().name()));
             case LogicalNode.WindowAggregate aggregate ->
-                Stream.of(
-                                aggregate.keys().stream().map(NamedExpression::name),
-                                Stream.of(
-                                        aggregate.windowStart().name(),
-                                        aggregate.windowEnd().name()),
-                                aggregate.calls().stream().map(AggregateCall::name))
-                        .flatMap(names -> names);
+                streamGroupNames(aggregate.keys(), aggregate.windowStart(), aggregate.windowEnd(), aggregate.calls());
+            case LogicalNode.SessionAggregate sessions ->
+                streamGroupNames(sessions.keys(), sessions.windowStart(), sessions.windowEnd(), sessions.calls());
             case LogicalNode.RowTopN topN ->
                 Stream.concat(
                         streamColumnNames(topN.input()),
