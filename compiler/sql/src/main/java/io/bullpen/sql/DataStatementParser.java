@@ -156,7 +156,7 @@ final class DataStatementParser {
         return cursor.tryConsume("where") ? readFragment() : null;
     }
 
-    private List<String> readColumnNames() {
+    List<String> readColumnNames() {
         Set<String> names = new LinkedHashSet<>();
         if (cursor.peekToken().matches("(")) {
             cursor.forEachElement(() -> names.add(readNewColumnName(names)));
@@ -164,7 +164,7 @@ final class DataStatementParser {
         return List.copyOf(names);
     }
 
-    private String readNewColumnName(Set<String> earlierNames) {
+    String readNewColumnName(Set<String> earlierNames) {
         Token name = cursor.readIdentifier("a column name");
         if (earlierNames.contains(name.value())) {
             throw name.createError(

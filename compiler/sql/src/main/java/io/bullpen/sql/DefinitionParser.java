@@ -1,5 +1,11 @@
 package io.bullpen.sql;
 
+import io.bullpen.data.Column;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.bullpen.data.SqlType;
+import io.bullpen.sql.lexer.TypeParser;
 import io.bullpen.data.SqlState;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.lexer.Timestamps;
@@ -9,7 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
-/** Parses the statements that define or inspect tables, queries and users, after their first keyword. */
+/** Parses the statements that define or inspect named objects, after their first keyword. */
 final class DefinitionParser {
     /** Names become part of topic names. A dot is excluded because Kafka lets it collide with an underscore. */
     private static final Pattern OBJECT_NAME = Pattern.compile("[a-zA-Z0-9_-]{1,128}");
@@ -23,10 +29,11 @@ final class DefinitionParser {
     }
 
     Statement readCreate() {
-        if (cursor.peekToken().matches("or") || cursor.peekToken().matches("query")) {
-            return readCreateQuery();
-        }
-        if (readObjectKind() == ObjectKind.TABLE) {
+        boolean orReplace = cursor.tryConsume("or", "replace");
+if (cursor.tryConsume("view")) { return readCreateView(orReplace); }
+if (cursor.tryConsume("function")) { return readCreateFunction(orReplace); }
+if (orReplace || cursor.peekToken().matches("query")) { return readCreateQuery(orReplace); }
+if (readObjectKind() == ObjectKind.TABLE) {
             boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
             return new TableParser(cursor, readNewName()).readTable(ifNotExists);
         }
@@ -38,8 +45,34 @@ final class DefinitionParser {
         return new Statement.CreateUser(user.name(), password, Objects.requireNonNullElse(user.administrator(), false));
     }
 
-    private Statement.CreateQuery readCreateQuery() {
-        boolean orReplace = cursor.tryConsume("or", "replace");
+    private Statement readCreateView(boolean orReplace) {
+ boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+ String name = readNewName().value();
+ List<String> columnNames = data.readColumnNames();
+ cursor.expectTokens("as");
+ return new Statement.CreateView(name, columnNames, data.readQuery(), orReplace, ifNotExists);
+}
+
+private Statement readCreateFunction(boolean orReplace) {
+ boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+ String name = readNewName().value();
+ Map<String, Column> parameters = new LinkedHashMap<>();
+ if (!cursor.tryConsume("(", ")")) {
+   cursor.forEachElement(() -> {
+     String parameter = data.readNewColumnName(parameters.keySet());
+     parameters.put(parameter, new Column(parameter, TypeParser.readType(cursor), true));
+   });
+ }
+ SqlType resultType = cursor.tryConsume("returns") ? TypeParser.readType(cursor) : null;
+ while (!cursor.tryConsume("return")) {
+   if (!cursor.tryConsume("language", "sql") && !cursor.tryConsume("immutable") && !cursor.tryConsume("deterministic")) {
+     throw cursor.createSyntaxError("RETURN and an expression");
+   }
+ }
+ return new Statement.CreateFunction(name, List.copyOf(parameters.values()), resultType, data.readFragment(), orReplace, ifNotExists);
+}
+
+private Statement.CreateQuery readCreateQuery(boolean orReplace) {
         cursor.expectTokens("query");
         boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
         String name = readNewName().value();
@@ -51,13 +84,14 @@ final class DefinitionParser {
     Statement readDrop() {
         ObjectKind kind = readObjectKind();
         boolean ifExists = cursor.tryConsume("if", "exists");
-        return new Statement.Drop(kind, readName(), ifExists, kind != ObjectKind.USER && cursor.tryConsume("purge"));
+        return new Statement.Drop(kind, readName(), ifExists, (kind == ObjectKind.TABLE || kind == ObjectKind.QUERY) && cursor.tryConsume("purge"));
     }
 
     Statement readAlter() {
         return switch (readObjectKind()) {
             case TABLE -> readAlterTable(data.readTableName());
             case USER -> readUserAttributes();
+case VIEW, FUNCTION -> throw cursor.createSyntaxError(cursor.peekToken(-1), "use CREATE OR REPLACE");
             case QUERY -> {
                 String name = readName();
                 cursor.expectTokens("resume");
@@ -143,7 +177,7 @@ final class DefinitionParser {
                             "EXPLAIN ANALYZE reports on a running query; create it, then use EXPLAIN ANALYZE QUERY name");
         }
         if (cursor.tryConsume("create")) {
-            Statement.CreateQuery create = readCreateQuery();
+            Statement.CreateQuery create = readCreateQuery(cursor.tryConsume("or", "replace"));
             return new Statement.Explain(create.options(), create.query());
         }
         cursor.tryConsume("plan", "for");
@@ -156,7 +190,7 @@ final class DefinitionParser {
                 return kind;
             }
         }
-        throw cursor.createSyntaxError("TABLE, QUERY or USER");
+        throw cursor.createSyntaxError("TABLE, QUERY, VIEW, FUNCTION or USER");
     }
 
     private String readName() {

@@ -1,5 +1,9 @@
 package io.bullpen.sql;
 
+import io.bullpen.data.Column;
+import io.bullpen.plan.table.Definition;
+import java.util.Locale;
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.table.Table;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +14,12 @@ public sealed interface Statement {
     /** The kinds of named objects. */
     enum ObjectKind {
         TABLE,
-        QUERY,
-        USER
+        QUERY, VIEW, FUNCTION, USER;
+
+public static ObjectKind of(Definition definition) { return definition instanceof Definition.View ? VIEW : FUNCTION; }
+
+/** Returns a phrase for messages, such as {@code view "bars"}. */
+public String formatName(String name) { return "%s \"%s\"".formatted(name().toLowerCase(Locale.ROOT), name); }
     }
 
     /**
@@ -25,12 +33,27 @@ public sealed interface Statement {
     /** Appends the columns of one definition to a stream. */
     record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {}
 
-    /** Creates a standing query. */
+    /** Creates a view or a function. */
+sealed interface CreateDefinition extends Statement { String name();
+
+boolean orReplace();
+
+boolean ifNotExists();
+
+default ObjectKind getKind() { return this instanceof CreateView ? ObjectKind.VIEW : ObjectKind.FUNCTION; } }
+
+/** Creates a view. Empty {@code columnNames} mean those of the query. */
+record CreateView(String name, List<String> columnNames, SqlText query, boolean orReplace, boolean ifNotExists) implements CreateDefinition {}
+
+/** Creates a function. A null {@code resultType} means that of the body. */
+record CreateFunction(String name, List<Column> parameters, @Nullable SqlType resultType, SqlText body, boolean orReplace, boolean ifNotExists) implements CreateDefinition {}
+
+/** Creates a standing query. */
     record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
             implements Statement {}
 
     /**
-     * Drops a table, a query or a user.
+     * Drops an object.
      *
      * @param purge true to delete the output topics of {@code name} too, even if the object was dropped earlier
      */
@@ -43,7 +66,7 @@ public sealed interface Statement {
     /** Shows a list or a setting. {@code subject} is the lower-case words after SHOW, joined by spaces. */
     record Show(String subject) implements Statement {}
 
-    /** Describes a table or a query. {@code kind} is null if the statement names none. */
+    /** Describes an object. {@code kind} is null if the statement names none. */
     record Describe(@Nullable ObjectKind kind, String name) implements Statement {}
 
     /** Explains a query that is not in the catalog. */

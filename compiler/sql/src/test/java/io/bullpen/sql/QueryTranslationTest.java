@@ -1,5 +1,6 @@
 package io.bullpen.sql;
 
+import java.util.Map;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,7 +152,7 @@ class QueryTranslationTest {
         BoundedQuery query = QueryTranslator.translateSelect(
                 SqlText.of(
                         "SELECT s.symbol FROM symbols s ORDER BY s.symbol, 1 DESC NULLS FIRST OFFSET 2 ROWS FETCH FIRST 5 ROWS ONLY"),
-                TestQueries.TABLES,
+                TestQueries.TABLES, Map.of(),
                 Instant.EPOCH);
 
         assertThat(query.plan().findStream().name()).isEqualTo("symbols");
@@ -167,7 +168,7 @@ class QueryTranslationTest {
     @ParameterizedTest
     @ValueSource(strings = {"5", "'5'"})
     void acceptsLimitAsClientsBindIt(String limit) {
-        assertThat(QueryTranslator.translateSelect(SqlText.of("SELECT 1 LIMIT " + limit), List.of(), Instant.EPOCH)
+        assertThat(QueryTranslator.translateSelect(SqlText.of("SELECT 1 LIMIT " + limit), List.of(), Map.of(), Instant.EPOCH)
                         .limit())
                 .isEqualTo(5);
     }

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.SchemaHistory;
@@ -35,7 +36,8 @@ public record Catalog(
         @Stored("users") SortedMap<String, UserEntry> users,
         @Stored("streams") SortedMap<String, StreamEntry> streams,
         @Stored("references") SortedMap<String, ReferenceEntry> references,
-        @Stored("queries") SortedMap<Integer, QueryEntry> queries,
+        @Stored(value = "definitions", defaultJson = "{}") SortedMap<String, Definition> definitions,
+@Stored("queries") SortedMap<Integer, QueryEntry> queries,
         @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
         @Stored("plans") SortedMap<Integer, PlanEntry> plans,
         @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
@@ -44,7 +46,7 @@ public record Catalog(
             0,
             1,
             null,
-            new TreeMap<>(),
+            new TreeMap<>(), new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
@@ -57,7 +59,8 @@ public record Catalog(
         users = Collections.unmodifiableSortedMap(users);
         streams = Collections.unmodifiableSortedMap(streams);
         references = Collections.unmodifiableSortedMap(references);
-        queries = Collections.unmodifiableSortedMap(queries);
+        definitions = Collections.unmodifiableSortedMap(definitions);
+queries = Collections.unmodifiableSortedMap(queries);
         dataflows = Collections.unmodifiableSortedMap(dataflows);
         plans = Collections.unmodifiableSortedMap(plans);
     }
@@ -69,7 +72,8 @@ public record Catalog(
         SortedMap<String, UserEntry> newUsers = new TreeMap<>(users);
         SortedMap<String, StreamEntry> newStreams = new TreeMap<>(streams);
         SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
-        SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
+        SortedMap<String, Definition> newDefinitions = new TreeMap<>(definitions);
+SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
         SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
         SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
         List<SourceGap> newGaps = new ArrayList<>(gaps);
@@ -81,7 +85,9 @@ public record Catalog(
                 case CatalogChange.RemoveUser(String name) -> newUsers.remove(name);
                 case StreamEntry entry -> newStreams.put(entry.table().name(), entry);
                 case ReferenceEntry entry -> newReferences.put(entry.table().name(), entry);
-                case QueryEntry entry -> {
+                case CatalogChange.PutDefinition(Definition definition) -> newDefinitions.put(definition.name(), definition);
+case CatalogChange.RemoveDefinition(String name) -> newDefinitions.remove(name);
+case QueryEntry entry -> {
                     newQueries.put(entry.query().id(), entry);
                     newNextId = Math.max(newNextId, entry.query().id() + 1);
                 }
@@ -150,8 +156,7 @@ public record Catalog(
                 newLeader,
                 newUsers,
                 newStreams,
-                newReferences,
-                newQueries,
+                newReferences, newDefinitions, newQueries,
                 newDataflows,
                 newPlans,
                 List.copyOf(newGaps),
@@ -162,7 +167,9 @@ public record Catalog(
         return Optional.ofNullable(users.get(name));
     }
 
-    public List<SourceGap> listGaps(String table) {
+    public <T extends Definition> List<T> listDefinitions(Class<T> kind) { return definitions.values().stream().filter(kind::isInstance).map(kind::cast).toList(); }
+
+public List<SourceGap> listGaps(String table) {
         return gaps.stream().filter(gap -> gap.table().equals(table)).toList();
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
@@ -16,7 +17,7 @@ public sealed interface CatalogChange
                 UserEntry,
                 SourceGap,
                 QueryFailure,
-                CatalogChange.RemoveUser,
+                CatalogChange.PutDefinition, CatalogChange.RemoveDefinition, CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.AddArrivalBounds,
                 CatalogChange.SetTiming,
@@ -84,7 +85,15 @@ public sealed interface CatalogChange
     record ChangeReference(
             @Stored("table") String table, @Stored("change") ReferenceEntry.Change change) implements CatalogChange {}
 
-    /** Removes a user who owns no query. */
+    /** Adds or replaces a view or a function. */
+@Stored("PutDefinition")
+record PutDefinition(@Stored("definition") Definition definition) implements CatalogChange {}
+
+/** Removes a view or a function that nothing uses. */
+@Stored("RemoveDefinition")
+record RemoveDefinition(@Stored("name") String name) implements CatalogChange {}
+
+/** Removes a user who owns nothing. */
     @Stored("RemoveUser")
     record RemoveUser(@Stored("name") String name) implements CatalogChange {}
 

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
@@ -25,7 +26,7 @@ final class CatalogCodec {
     private static final Json JSON = Json.forStoredData(
             CatalogChange.class,
             DataflowChange.class,
-            LogicalNode.class,
+            LogicalNode.class, Definition.class,
             Expression.class,
             ColumnSource.class,
             PathStep.class);

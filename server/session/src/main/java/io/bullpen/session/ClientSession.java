@@ -156,7 +156,8 @@ final class ClientSession implements SqlSession {
         return switch (statement) {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
-            case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.CreateDefinition create -> Execution.withoutRows(() -> writes.createDefinition(create));
+case Statement.Drop drop -> prepareDrop(drop);
             case Statement.AddColumn add -> Execution.withoutRows(() -> writes.addColumn(add));
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
@@ -199,7 +200,8 @@ final class ClientSession implements SqlSession {
         return switch (drop.kind()) {
             case TABLE -> Execution.withoutRows(() -> writes.dropTable(drop));
             case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
-            case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
+            case VIEW, FUNCTION -> Execution.withoutRows(() -> writes.dropDefinition(drop));
+case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
         };
     }
 

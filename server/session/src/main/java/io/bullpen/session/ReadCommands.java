@@ -55,7 +55,7 @@ final class ReadCommands {
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, WORKERS, WATERMARKS, TASKS, USERS, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, USERS, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 

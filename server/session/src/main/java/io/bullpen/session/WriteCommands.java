@@ -84,7 +84,15 @@ final class WriteCommands {
         return new Result.Completion("ALTER QUERY");
     }
 
-    Result createUser(Statement.CreateUser statement) throws InterruptedException {
+    Result createDefinition(Statement.CreateDefinition statement) throws InterruptedException {
+ awaitChange(notices -> editor.createDefinition(statement, user, notices));
+ return new Result.Completion("CREATE " + statement.getKind()); }
+
+Result dropDefinition(Statement.Drop statement) throws InterruptedException {
+ awaitChange(notices -> editor.dropDefinition(statement, user, notices));
+ return new Result.Completion("DROP " + statement.kind()); }
+
+Result createUser(Statement.CreateUser statement) throws InterruptedException {
         awaitChange(notices -> editor.createUser(statement, user, notices));
         return new Result.Completion("CREATE USER");
     }

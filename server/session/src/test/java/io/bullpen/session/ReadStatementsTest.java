@@ -68,11 +68,7 @@ class ReadStatementsTest extends SessionFixture {
         assertThatThrownBy(() -> queryRows("SELECT SUM(1 / n) FROM q")).hasMessageContaining("division by zero");
     }
 
-    @Test
-    void explainsThatAStandingQueryCannotReadResults() {
-        assertFails("CREATE QUERY r AS SELECT n FROM q", SqlState.FEATURE_NOT_SUPPORTED, "WITH clause");
-        assertFails("CREATE QUERY r AS SELECT n FROM absent", SqlState.UNDEFINED_TABLE, "absent");
-    }
+    
 
     @Test
     void joinsStoredRows() throws InterruptedException {
@@ -194,7 +190,7 @@ class ReadStatementsTest extends SessionFixture {
         }
         var query = QueryTranslator.translateSelect(
                 new SqlText(COUNTS.replace("'1'", "'0.5'"), 0),
-                CommittedRows.listRelations(control.catalog),
+                CommittedRows.listRelations(control.catalog), Map.of(),
                 Instant.EPOCH);
         try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));

@@ -63,7 +63,16 @@ record Arguments(String function, List<Expression> values) {
         return Coercions.requireTimestamp(values.get(index), describeArgument(index));
     }
 
-    String getConstant(int index, SqlType type) {
+    /** Converts an argument to {@code type}, unless it is a number of a wider kind than an integer or DECIMAL {@code type}. */
+Expression getConverted(int index, SqlType type) {
+ Expression value = Coercions.adaptLiteral(values.get(index), type);
+ if (!TypeRules.isInteger(value.type()) && TypeRules.promoteType(type, value.type()).kind() != type.kind()) {
+   throw Coercions.createMismatchError(describeArgument(index), type.toString(), value);
+ }
+ return Coercions.requireType(value, type, describeArgument(index));
+}
+
+String getConstant(int index, SqlType type) {
         return Literals.requireConstant(values.get(index), type, describeArgument(index));
     }
 

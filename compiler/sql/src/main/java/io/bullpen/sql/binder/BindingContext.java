@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class BindingContext {
     private static final int MAX_SCAN_COUNT = 64;
 
-    private final QuerySyntax syntax;
+    private final DefinitionExpander expander;
     private final Map<String, Boolean> nullabilityByColumn = new HashMap<>();
 
     /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
@@ -47,12 +47,14 @@ final class BindingContext {
     private int generatedNameCount;
     private int scanCount;
 
-    BindingContext(QuerySyntax syntax, @Nullable Instant statementTime) {
-        this.syntax = syntax;
+    BindingContext(DefinitionExpander expander, @Nullable Instant statementTime) {
+        this.expander = expander;
         this.statementTime = statementTime;
     }
 
-    /** Returns null if the result must not depend on the clock. */
+    DefinitionExpander getExpander() { return expander; }
+
+/** Returns null if the result must not depend on the clock. */
     @Nullable
     Instant getStatementTime() {
         return statementTime;
@@ -68,7 +70,7 @@ final class BindingContext {
     }
 
     boolean isAsOfJoin(SqlJoin join) {
-        return syntax.getToken(join.getJoinTypeNode().getParserPosition()).matches("asof");
+        return expander.getSyntax().getToken(join.getJoinTypeNode().getParserPosition()).matches("asof");
     }
 
     /** Bounds the size of the plan, in which each use of a common table expression is a copy. */
@@ -90,7 +92,7 @@ final class BindingContext {
     }
 
     QueryException createError(SqlNode node, SqlState state, String message) {
-        return syntax.getToken(node.getParserPosition()).createError(state, message);
+        return expander.getSyntax().getToken(node.getParserPosition()).createError(state, message);
     }
 
     QueryException createUnsupportedError(SqlNode node, String message) {

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.Column;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -24,6 +26,7 @@ import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.fun.SqlCase;
@@ -149,6 +152,9 @@ final class ExpressionBinder {
     }
 
     private Expression bindCall(SqlCall call) {
+ if (call.getOperator() instanceof SqlUnresolvedFunction operator && context.getExpander().findDefinition(operator.getNameAsId()) instanceof Definition.SqlFunction function) {
+   return bindSqlFunction(call, function);
+ }
         return switch (call.getKind()) {
             case OVER -> overBinder.apply(call);
             case AND ->
@@ -173,10 +179,27 @@ final class ExpressionBinder {
         };
     }
 
-    private Expression bindOrdinaryCall(SqlCall call) {
-        if (call.getFunctionQuantifier() != null) {
-            throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
-        }
+    private Expression bindSqlFunction(SqlCall call, Definition.SqlFunction function) {
+ refuseQuantifier(call);
+ Arguments arguments = new Arguments(function.name(), bindExpressions(call.getOperandList())).requireCount(function.parameters().size());
+ List<NameScope.Field> fields = new ArrayList<>();
+ for (Column parameter : function.parameters()) {
+   fields.add(new NameScope.Field(function.name(), parameter.name(), arguments.getConverted(fields.size(), parameter.type())));
+ }
+ ExpressionBinder bodyBinder = new ExpressionBinder(context, new NameScope(fields));
+ bodyBinder.depth = depth;
+ return context.getExpander().expandDefinition(call, function,
+    syntax -> Coercions.requireType(bodyBinder.bindExpression(syntax.parseExpression()), function.resultType(), "the result"));
+}
+
+private void refuseQuantifier(SqlCall call) {
+ if (call.getFunctionQuantifier() != null) {
+   throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
+ }
+}
+
+private Expression bindOrdinaryCall(SqlCall call) {
+ refuseQuantifier(call);
         if (SqlNodes.getFunctionName(call).equals("CARDINALITY") && call.operandCount() == 1) {
             return ArrayBinder.resolveLength(context, scope, call.operand(0));
         }

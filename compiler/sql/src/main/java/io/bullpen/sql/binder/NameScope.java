@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -43,7 +45,18 @@ record NameScope(List<Field> fields) {
         return new NameScope(Stream.concat(fields.stream(), others.stream()).toList());
     }
 
-    /** Returns the fields that a column name, {@code *} or {@code table.*} matches. The field of a ROW is the column {@code row.field}. */
+    /** As in Flink SQL, a repeated name gets the lowest numeric suffix that makes it unique. */
+SequencedMap<String, Expression> assignUniqueNames() {
+ SequencedMap<String, Expression> expressions = new LinkedHashMap<>();
+ for (Field field : fields) {
+   String name = field.name();
+   for (int suffix = 0; expressions.containsKey(name); suffix++) { name = field.name() + suffix; }
+   expressions.put(name, field.expression());
+ }
+ return expressions;
+}
+
+/** Returns the fields that a column name, {@code *} or {@code table.*} matches. The field of a ROW is the column {@code row.field}. */
     List<Field> findFields(SqlIdentifier identifier) {
         List<String> names = identifier.names;
         for (int qualifierLength = names.size() - 1; ; qualifierLength--) {

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.table.Definition;
+import java.util.Map;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
@@ -25,12 +27,12 @@ final class QueryBinder {
     private final BindingContext context;
 
     QueryBinder(SqlText text) {
-        this(text, null);
+        this(text, Map.of(), null);
     }
 
-    QueryBinder(SqlText text, @Nullable Instant statementTime) {
+    QueryBinder(SqlText text, Map<String, Definition> definitions, @Nullable Instant statementTime) {
         syntax = new QuerySyntax(text);
-        context = new BindingContext(syntax, statementTime);
+        context = new BindingContext(new DefinitionExpander(syntax, definitions), statementTime);
     }
 
     LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
@@ -39,13 +41,14 @@ final class QueryBinder {
         if (relation.eventTime() == null) {
             throw context.createUnsupportedError(
                     query,
-                    "a standing query must read a stream; name a table with a WATERMARK first in FROM, and to build on"
-                            + " another query, repeat its SQL in a WITH clause");
+                    "a standing query must read a stream; name a table with a WATERMARK first in FROM");
         }
         return buildPlan(relation);
     }
 
-    BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
+    LogicalPlan bindView(Collection<? extends Table> tables) { return buildPlan(bindRelation(syntax.parseQuery(), tables)); }
+
+BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         SqlNode query = syntax.parseQuery();
         if (!(query instanceof SqlOrderBy ordered)) {
             LogicalPlan plan = buildPlan(bindRelation(query, tables));
@@ -74,19 +77,15 @@ final class QueryBinder {
         return relation;
     }
 
-    /** As in Flink SQL, a repeated column name gets the lowest numeric suffix that makes it unique. */
+    
     private LogicalPlan buildPlan(Relation relation) {
-        Set<String> names = new HashSet<>();
+        
         List<NamedExpression> expressions = new ArrayList<>();
         List<Column> columns = new ArrayList<>();
-        for (NameScope.Field field : relation.scope().fields()) {
-            String name = field.name();
-            for (int suffix = 0; !names.add(name); suffix++) {
-                name = field.name() + suffix;
-            }
-            expressions.add(new NamedExpression(name, field.expression()));
-            columns.add(new Column(name, field.expression().type(), context.isNullable(field.expression())));
-        }
+        relation.scope().assignUniqueNames().forEach((name, expression) -> {
+ expressions.add(new NamedExpression(name, expression));
+ columns.add(new Column(name, expression.type(), context.isNullable(expression)));
+});
         return new LogicalPlan(
                 new LogicalNode.Project(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
     }

@@ -1,5 +1,9 @@
 package io.bullpen.sql.binder;
 
+import java.util.ArrayList;
+import io.bullpen.data.Column;
+import io.bullpen.plan.table.Definition;
+import java.util.Map;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.ReferenceTable;
@@ -35,17 +39,21 @@ final class RelationBinder {
     private final BindingContext context;
     private final Collection<? extends Table> tables;
 
-    /** The innermost common table expression. Its binder holds the earlier ones. */
+    /** Is {@link Definition.View#columnCounts} within a view, and otherwise empty. */
+private final Map<String, Integer> columnCounts;
+
+/** The innermost common table expression. Its binder holds the earlier ones. */
     private final @Nullable CommonTable commonTable;
 
     RelationBinder(BindingContext context, Collection<? extends Table> tables) {
-        this(context, tables, null);
+        this(context, tables, Map.of(), null);
     }
 
     private RelationBinder(
-            BindingContext context, Collection<? extends Table> tables, @Nullable CommonTable commonTable) {
+            BindingContext context, Collection<? extends Table> tables, Map<String, Integer> columnCounts, @Nullable CommonTable commonTable) {
         this.context = context;
         this.tables = tables;
+this.columnCounts = columnCounts;
         this.commonTable = commonTable;
     }
 
@@ -112,7 +120,7 @@ final class RelationBinder {
                 throw context.createError(
                         name, SqlState.SYNTAX_ERROR, "WITH defines \"%s\" twice; rename one of them".formatted(name));
             }
-            binder = new RelationBinder(context, tables, new CommonTable((SqlWithItem) item, binder));
+            binder = new RelationBinder(context, tables, columnCounts, new CommonTable((SqlWithItem) item, binder));
         }
         return binder.bindRelation(with.body, depth);
     }
@@ -125,7 +133,9 @@ final class RelationBinder {
             List<SqlNode> columnNames = Objects.requireNonNullElse(item.columnList, SqlNodeList.EMPTY);
             return relation.withScope(renameFields(relation.scope(), item.name, columnNames));
         }
-        context.countScan(name);
+        Definition.View view = findView(name);
+if (view != null) { return context.getExpander().expandDefinition(name, view, syntax -> bindView(view, syntax.parseQuery(), depth)); }
+context.countScan(name);
         return buildScan(
                 switch (resolveTable(name)) {
                     case StreamTable stream -> stream;
@@ -133,8 +143,18 @@ final class RelationBinder {
                 });
     }
 
-    private Relation buildScan(StreamTable table) {
-        NameScope scope = NameScope.declareColumns(context, table.name(), table.listRecordColumns());
+    private Relation bindView(Definition.View view, SqlNode query, int depth) {
+ Relation relation = new RelationBinder(context, tables, view.columnCounts(), null).bindRelation(query, depth);
+ Map<String, Expression> selected = relation.scope().assignUniqueNames();
+ // Only the * of a standing query can come to select more.
+ boolean hasDeclaredColumns = selected.size() == view.columns().size();
+ List<NameScope.Field> fields = new ArrayList<>();
+ selected.forEach((name, expression) -> fields.add(new NameScope.Field(view.name(), hasDeclaredColumns ? view.columns().get(fields.size()).name() : name, expression)));
+ return relation.withScope(new NameScope(fields)); }
+
+private Relation buildScan(StreamTable table) {
+        List<Column> columns = table.listRecordColumns();
+NameScope scope = NameScope.declareColumns(context, table.name(), columns.subList(0, columnCounts.getOrDefault(table.name(), columns.size())));
         Expression eventTime = table.timeColumnIndex() < 0
                 ? null
                 : context.declareColumn(table.columns().get(table.timeColumnIndex()));
@@ -157,7 +177,7 @@ final class RelationBinder {
                     "FOR SYSTEM_TIME AS OF must name the event time; " + input.describeEventTime());
         }
         if (!(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT) instanceof SqlIdentifier name
-                && findCommonTable(name) == null
+                && findCommonTable(name) == null && findView(name) == null
                 && resolveTable(name) instanceof ReferenceTable table)) {
             if (right instanceof SqlSnapshot) {
                 throw context.createUnsupportedError(
@@ -215,9 +235,16 @@ final class RelationBinder {
         return candidate;
     }
 
-    private Table resolveTable(SqlIdentifier name) {
+    /** In a SELECT that runs once, the table of a query's committed rows hides its definition, except from a view. */
+private Definition.@Nullable View findView(SqlIdentifier name) {
+ DefinitionExpander expander = context.getExpander();
+ return expander.findDefinition(name) instanceof Definition.View view
+   && (expander.isExpanding() || tables.stream().noneMatch(table -> SqlNodes.hasName(name, table.name()))) ? view : null;
+}
+
+private Table resolveTable(SqlIdentifier name) {
         for (Table table : tables) {
-            if (name.names.equals(List.of(table.name())) || name.names.equals(List.of("public", table.name()))) {
+            if (SqlNodes.hasName(name, table.name())) {
                 return table;
             }
         }

@@ -39,7 +39,7 @@ final class ScalarFunctions {
         };
     }
 
-    private static QueryException createUndefinedError(String name) {
+    static QueryException createUndefinedError(String name) {
         String correction = switch (name) {
             case "NOW", "PROCTIME", "RAND", "RANDOM", "UUID" ->
                 "results depend only on stored input, so use the event-time column or another column";

@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import org.apache.calcite.sql.SqlIdentifier;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import java.util.ArrayDeque;
@@ -21,7 +22,10 @@ final class SqlNodes {
         return call.getOperator().getName().toUpperCase(Locale.ROOT);
     }
 
-    /** Returns the first operand of {@code node} if it is a call of one of {@code kinds}, and otherwise the node. */
+    /** Returns true if {@code identifier} is {@code name}, with or without the only schema. */
+static boolean hasName(SqlIdentifier identifier, String name) { return identifier.names.equals(List.of(name)) || identifier.names.equals(List.of("public", name)); }
+
+/** Returns the first operand of {@code node} if it is a call of one of {@code kinds}, and otherwise the node. */
     static SqlNode unwrapCall(SqlNode node, SqlKind... kinds) {
         return List.of(kinds).contains(node.getKind()) ? ((SqlCall) node).operand(0) : node;
     }

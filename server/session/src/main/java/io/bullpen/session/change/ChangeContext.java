@@ -65,7 +65,7 @@ record ChangeContext(
     CompletableFuture<Catalog> recordAtCut(ClusterControl.Hold hold, ClusterControl.Update update) {
         return control.updateCatalog(hold, (latest, earliestCutNanos) -> {
             if (latest.nextId() != catalog.nextId()
-                    || !latest.references().equals(catalog.references())
+                    || !latest.definitions().equals(catalog.definitions()) || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
@@ -107,8 +107,7 @@ record ChangeContext(
     CompletableFuture<Catalog> skipDrop(Statement.Drop statement) {
         return statement.purge()
                 ? CompletableFuture.completedFuture(catalog)
-                : skipStatement("%s \"%s\" does not exist"
-                        .formatted(statement.kind().name().toLowerCase(Locale.ROOT), statement.name()));
+                : skipStatement(statement.kind().formatName(statement.name()) + " does not exist");
     }
 
     /** Completes a statement that {@code IF EXISTS} or {@code IF NOT EXISTS} makes a no-op. */

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
@@ -76,8 +77,8 @@ final class QueryCreation {
                 .thenApply(_ -> versions.size());
     }
 
-    private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
-        LogicalPlan plan = translateQuery(statement.query());
+    private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) { LogicalPlan plan = translateQuery(statement.query());
+Dependents.checkReplacement(context.catalog(), new Definition.View(statement.name(), existing.owner(), statement.query().text(), plan.columns()));
         return preparePlanning(plan)
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
@@ -144,15 +145,7 @@ final class QueryCreation {
     }
 
     private LogicalPlan translateQuery(SqlText query) {
-        try {
-            return QueryTranslator.translateQuery(query, CatalogLookup.listTables(context.catalog()));
-        } catch (QueryException error) {
-            if (error.getState() == SqlState.UNDEFINED_TABLE) {
-                // If the name is that of a query, this fails with the reason why its results cannot be read.
-                var _ = QueryTranslator.translateQuery(query, CommittedRows.listRelations(context.catalog()));
-            }
-            throw error;
-        }
+        return QueryTranslator.translateQuery(query, CatalogLookup.listTables(context.catalog()), CatalogLookup.collectDefinitions(context.catalog()));
     }
 
     private CompletableFuture<Catalog> startQueries() {

@@ -25,8 +25,8 @@ final class QueryRemoval {
             return context.skipDrop(statement);
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
-        if (statement.purge()) {
-            ChosenTopics.refusePurge(dropped);
+        Dependents.checkDrop(catalog, statement.name());
+if (statement.purge()) { ChosenTopics.refusePurge(dropped);
             return endQuery(context, statement, dropped);
         }
         return new FailedOutput(context, dropped)

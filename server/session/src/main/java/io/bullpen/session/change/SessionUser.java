@@ -63,11 +63,11 @@ public record SessionUser(String name, boolean authenticated, Set<String> verifi
     /** Passes if {@code query} does not exist. */
     void checkOwner(Catalog catalog, String query) {
         CatalogLookup.findQuery(catalog, query)
-                .map(QueryEntry::owner)
-                .filter(owner -> !owner.equals(name))
-                .ifPresent(owner ->
-                        checkAdministrator(catalog, "change query \"%s\" of user \"%s\"".formatted(query, owner)));
-    }
+                .ifPresent(entry -> checkOwner(catalog, Statement.ObjectKind.QUERY.formatName(query), entry.owner())); }
+
+void checkOwner(Catalog catalog, String description, String owner) {
+ if (!owner.equals(name)) { checkAdministrator(catalog, "change %s of user \"%s\"".formatted(description, owner)); }
+}
 
     void checkDrop(Catalog catalog, Statement.Drop statement) {
         checkOwner(catalog, statement.name());

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
@@ -46,23 +47,21 @@ record UserChanges(ChangeContext context, SessionUser actor) {
         if (statement.ifExists() && findUser(statement.name()).isEmpty()) {
             return context.skipDrop(statement);
         }
-        checkOwnsNoQuery(requireUser(statement.name()));
+        checkOwnsNothing(requireUser(statement.name()));
         return context.recordChanges(List.of(new CatalogChange.RemoveUser(statement.name())));
     }
 
-    /** A later user with the same name would otherwise inherit the queries. */
-    private void checkOwnsNoQuery(UserEntry user) {
-        for (QueryEntry entry : CatalogLookup.listCurrentQueries(context.catalog())) {
-            if (entry.owner().equals(user.name())) {
-                throw new QueryException(
-                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "user \"%s\" owns query \"%s\"; drop the user's queries first, or change the password instead"
-                                .formatted(user.name(), entry.query().name()));
-            }
-        }
-    }
+    /** A later user with the same name would otherwise inherit the objects. */
+private void checkOwnsNothing(UserEntry user) {
+ for (Definition definition : CatalogLookup.collectDefinitions(context.catalog()).values()) {
+   if (definition.owner().equals(user.name())) {
+     throw new QueryException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "user \"%s\" owns %s; drop the user's objects first, or change the password instead"
+        .formatted(user.name(), CatalogLookup.formatName(context.catalog(), definition)));
+   }
+ }
+}
 
-    private CompletableFuture<Catalog> recordUser(UserEntry user) {
+private CompletableFuture<Catalog> recordUser(UserEntry user) {
         if (!actor.authenticated()) {
             context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
         }

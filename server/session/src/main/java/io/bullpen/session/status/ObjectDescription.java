@@ -1,5 +1,6 @@
 package io.bullpen.session.status;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
@@ -32,7 +33,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** {@code DESCRIBE}: one row for each column of a table or a query, then one for each of its properties. */
+/** {@code DESCRIBE}: one row for each column or parameter of an object, then one for each of its properties. */
 public final class ObjectDescription {
     private final Catalog catalog;
     private final List<Row> rows = new ArrayList<>();
@@ -46,7 +47,12 @@ public final class ObjectDescription {
     public static ResultTable describeObject(Catalog catalog, Namespace namespace, Statement.Describe statement) {
         ObjectDescription description = new ObjectDescription(catalog);
         String name = statement.name();
-        if (statement.kind() == Statement.ObjectKind.QUERY
+        Definition definition = catalog.definitions().get(name);
+if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Statement.ObjectKind.FUNCTION) {
+  description.addDefinition(CatalogLookup.requireDefinition(catalog, statement.kind(), name));
+} else if (statement.kind() == null && definition != null) {
+  description.addDefinition(definition);
+} else if (statement.kind() == Statement.ObjectKind.QUERY
                 || (statement.kind() == null
                         && CatalogLookup.findQuery(catalog, name).isPresent())) {
             description.addQuery(CatalogLookup.requireQuery(catalog, name));
@@ -116,7 +122,19 @@ public final class ObjectDescription {
         }
     }
 
-    private void addQuery(QueryEntry entry) {
+    private void addDefinition(Definition definition) {
+ switch (definition) {
+  case Definition.View view -> addColumns(view.columns());
+  case Definition.SqlFunction function -> {
+    function.parameters().forEach(parameter -> rows.add(new Row("parameter", parameter.name(), parameter.type().toString())));
+    addProperty("returns", function.resultType());
+  }
+ }
+ addProperty("owner", definition.owner());
+ addProperty("sql", definition.sql());
+}
+
+private void addQuery(QueryEntry entry) {
         StandingQuery query = entry.query();
         addColumns(query.plan().columns());
         addOptions(entry.options());

@@ -1,5 +1,7 @@
 package io.bullpen.session.status;
 
+import io.bullpen.plan.table.Definition;
+import io.bullpen.data.SqlType;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -35,7 +37,9 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         return switch (name) {
             case "tables" -> Optional.of(listTables());
             case "queries" -> Optional.of(listQueries());
-            case "workers" -> Optional.of(listWorkers());
+            case "views" -> Optional.of(listViews());
+case "functions" -> Optional.of(listFunctions());
+case "workers" -> Optional.of(listWorkers());
             case "watermarks" -> Optional.of(listWatermarks());
             case "users" -> Optional.of(listUsers());
             case "tasks" -> Optional.of(listTasks());
@@ -43,7 +47,15 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         };
     }
 
-    private ResultTable listUsers() {
+    private ResultTable listViews() {
+ return new ResultTableBuilder<>(catalog.listDefinitions(Definition.View.class)).addText("name", Definition::name).addText("owner", Definition::owner).addText("sql", Definition::sql).build(); }
+
+private ResultTable listFunctions() {
+ return new ResultTableBuilder<>(catalog.listDefinitions(Definition.SqlFunction.class)).addText("name", Definition::name)
+  .addText("parameters", function -> function.formatParameters(SqlType::toString)).addText("returns", function -> function.resultType().toString())
+  .addText("owner", Definition::owner).addText("sql", Definition::sql).build(); }
+
+private ResultTable listUsers() {
         UserEntry builtIn = new UserEntry(Credentials.ADMINISTRATOR, "", true);
         return new ResultTableBuilder<>(Stream.concat(Stream.of(builtIn), catalog.users().values().stream())
                         .toList())

@@ -1,5 +1,6 @@
 package io.bullpen.session.system;
 
+import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -41,7 +42,7 @@ public final class SystemCatalog {
         return callsFunction && !readsTable;
     }
 
-    /** A user's table or query hides a system table of the same unqualified name. */
+    /** A user's table, view or query hides a system table of the same unqualified name. */
     private static boolean isAtSystemTable(TokenCursor cursor, Catalog catalog) {
         String name = cursor.peekToken().value();
         if (cursor.peekToken(1).matches(".")) {
@@ -50,7 +51,7 @@ public final class SystemCatalog {
         return cursor.peekToken().isIdentifier()
                 && SystemSchema.isCatalogRelation(name)
                 && CatalogLookup.findTable(catalog, name).isEmpty()
-                && CatalogLookup.findQuery(catalog, name).isEmpty();
+                && !(CatalogLookup.collectDefinitions(catalog).get(name) instanceof Definition.View);
     }
 
     public List<Column> describeColumns(SqlText sql, SessionContext context) {

@@ -1,5 +1,8 @@
 package io.bullpen.session.system;
 
+import java.util.Collection;
+import io.bullpen.plan.table.Definition;
+import io.bullpen.data.SqlType;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
@@ -35,50 +38,49 @@ final class SystemRows {
     /** The distance from the OID of a table to that of its primary key. */
     private static final int KEY_OID_OFFSET = 1_000_000_000;
 
-    private static final Map<String, Function<SystemRows, Stream<List<?>>>> TABLES = Map.of(
-            "pg_attribute", SystemRows::listAttributes,
-            "pg_class", SystemRows::listClasses,
-            "pg_constraint", SystemRows::listConstraints,
-            "pg_database", _ -> Stream.of(List.of(DATABASE_OID, "bullpen")),
-            "pg_index", SystemRows::listIndexes,
-            "pg_namespace", _ -> listNamespaces(),
-            "pg_roles", SystemRows::listRoles,
-            "pg_settings", SystemRows::listSettings,
-            "pg_type", _ -> listTypes(),
-            "pg_views", SystemRows::listViews);
+    private static final Map<String, Function<SystemRows, Stream<List<?>>>> TABLES = Map.ofEntries(
+            defineTable("pg_attribute", SystemRows::listAttributes),
+            defineTable("pg_class", SystemRows::listClasses),
+            defineTable("pg_constraint", SystemRows::listConstraints),
+            defineTable("pg_database", _ -> Stream.of(List.of(DATABASE_OID, "bullpen"))),
+            defineTable("pg_index", SystemRows::listIndexes),
+            defineTable("pg_namespace", _ -> listNamespaces()),
+            defineTable("pg_proc", SystemRows::listFunctions),
+defineTable("pg_roles", SystemRows::listRoles),
+            defineTable("pg_settings", SystemRows::listSettings),
+            defineTable("pg_type", _ -> listTypes()),
+            defineTable("pg_views", SystemRows::listViews));
 
     private record Relation(String name, String kind, int ownerOid, List<Column> columns) {}
 
     private final SessionContext context;
-    private final List<QueryEntry> queries = new ArrayList<>();
+    private final List<Definition.View> views = new ArrayList<>();
     private final Map<String, Relation> relations = new TreeMap<>();
     private final Map<String, Integer> roleOids;
-    private final Map<String, Integer> relationOids;
+    private final Map<String, Integer> objectOids;
 
     SystemRows(SessionContext context) {
         this.context = context;
-        List<QueryEntry> currentQueries = CatalogLookup.listCurrentQueries(context.catalog());
+        Collection<Definition> definitions = CatalogLookup.collectDefinitions(context.catalog()).values();
         Set<String> roles = new TreeSet<>(context.catalog().users().keySet());
         roles.add(context.user());
-        currentQueries.forEach(entry -> roles.add(entry.owner()));
+        definitions.forEach(definition -> roles.add(definition.owner()));
         roleOids = assignOids(roles);
         for (Table table : CatalogLookup.listTables(context.catalog())) {
             List<Column> columns = table instanceof StreamTable stream ? stream.listRecordColumns() : table.columns();
             relations.put(table.name(), new Relation(table.name(), "r", 0, columns));
         }
-        for (QueryEntry entry : currentQueries) {
-            Relation view = new Relation(
-                    entry.query().name(),
-                    "v",
-                    roleOids.getOrDefault(entry.owner(), 0),
-                    entry.query().plan().columns());
-            // As in SELECT, a table hides a query of the same name.
-            if (relations.putIfAbsent(view.name(), view) == null) {
-                queries.add(entry);
-            }
-        }
-        relationOids = assignOids(relations.keySet());
-    }
+        Set<String> names = new TreeSet<>(relations.keySet());
+for (Definition definition : definitions) {
+ names.add(definition.name());
+ if (definition instanceof Definition.View view) {
+   relations.put(view.name(), new Relation(view.name(), "v", roleOids.getOrDefault(view.owner(), 0), view.columns()));
+   views.add(view);
+ }
+}
+objectOids = assignOids(names); }
+
+private static Map.Entry<String, Function<SystemRows, Stream<List<?>>>> defineTable(String name, Function<SystemRows, Stream<List<?>>> rows) { return Map.entry(name, rows); }
 
     static boolean hasRows(String table) {
         return TABLES.containsKey(table);
@@ -106,8 +108,8 @@ final class SystemRows {
         return oids;
     }
 
-    private int getOid(String relation) {
-        return Objects.requireNonNull(relationOids.get(relation));
+    private int getOid(String name) {
+        return Objects.requireNonNull(objectOids.get(name));
     }
 
     private static Stream<List<?>> listNamespaces() {
@@ -131,8 +133,15 @@ final class SystemRows {
     }
 
     private Stream<List<?>> listViews() {
-        return queries.stream().map(entry -> List.of("public", entry.query().name(), entry.owner(), entry.sql()));
-    }
+        return views.stream().map(view -> List.of("public", view.name(), view.owner(), view.sql())); }
+
+private Stream<List<?>> listFunctions() {
+ return context.catalog().listDefinitions(Definition.SqlFunction.class).stream().map(function -> List.of(
+   getOid(function.name()), function.name(), PUBLIC_OID, roleOids.getOrDefault(function.owner(), 0), function.parameters().size(),
+   WireType.ofColumn(function.resultType()).getOid(), function.sql(), function.formatParameters(SystemRows::formatType), formatType(function.resultType())));
+}
+
+private static String formatType(SqlType type) { return String.valueOf(JavaFunctions.formatType(WireType.ofColumn(type).getOid(), WireType.getTypeModifier(type))); }
 
     private Stream<List<?>> listClasses() {
         return relations.values().stream()

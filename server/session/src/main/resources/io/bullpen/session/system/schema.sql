@@ -42,6 +42,9 @@ CREATE TABLE pg_index (
     indisprimary BOOLEAN DEFAULT TRUE, indisvalid BOOLEAN DEFAULT TRUE, indisclustered BOOLEAN DEFAULT FALSE,
     indnullsnotdistinct BOOLEAN DEFAULT FALSE, indclass INT ARRAY, indoption INT ARRAY, indexprs VARCHAR,
     indpred VARCHAR);
+CREATE TABLE pg_proc (
+    oid INT PRIMARY KEY, proname VARCHAR, pronamespace INT, proowner INT, pronargs INT, prorettype INT, prosrc VARCHAR,
+    arguments$ VARCHAR, result$ VARCHAR, prokind VARCHAR DEFAULT 'f', provolatile VARCHAR DEFAULT 'i');
 CREATE TABLE pg_views (schemaname VARCHAR, viewname VARCHAR PRIMARY KEY, viewowner VARCHAR, definition VARCHAR);
 
 -- Tables of objects that Bullpen does not have. Only an outer join needs their columns.
@@ -56,7 +59,6 @@ CREATE TABLE pg_inherits (inhrelid INT, inhparent INT, inhseqno INT);
 CREATE TABLE pg_matviews (schemaname VARCHAR, matviewname VARCHAR);
 CREATE TABLE pg_opclass (oid INT, opcname VARCHAR, opcdefault BOOLEAN);
 CREATE TABLE pg_policy (oid INT, polname VARCHAR, polrelid INT);
-CREATE TABLE pg_proc (oid INT, proname VARCHAR, pronamespace INT);
 CREATE TABLE pg_publication (oid INT, pubname VARCHAR);
 CREATE TABLE pg_sequence (seqrelid INT);
 CREATE TABLE pg_statistic_ext (oid INT, stxrelid INT, stxname VARCHAR);
@@ -78,6 +80,11 @@ FROM pg_database, pg_class;
 CREATE VIEW standard_schema.views AS
 SELECT datname AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition
 FROM pg_database, pg_views;
+
+CREATE VIEW standard_schema.routines AS
+SELECT datname AS routine_catalog, 'public' AS routine_schema, proname AS routine_name, 'FUNCTION' AS routine_type,
+    format_type(prorettype, NULL) AS data_type, 'SQL' AS routine_body, prosrc AS routine_definition
+FROM pg_database, pg_proc;
 
 CREATE VIEW standard_schema.columns AS
 SELECT datname AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
@@ -113,6 +120,7 @@ CREATE VIEW types$ AS SELECT oid AS oid$, typname AS text$ FROM pg_type;
 CREATE VIEW roles$ AS SELECT oid AS oid$, rolname AS text$ FROM pg_roles;
 CREATE VIEW settings$ AS SELECT LOWER(name) AS name$, setting AS text$ FROM pg_settings;
 CREATE VIEW definitions$ AS SELECT oid AS oid$, definition AS text$ FROM pg_class JOIN pg_views ON viewname = relname;
+CREATE VIEW functions$ AS SELECT oid AS oid$, arguments$, result$ FROM pg_proc;
 CREATE VIEW constraints$ AS
 SELECT oid AS oid$, 'PRIMARY KEY (' || STRING_AGG(column_name, ', ' ORDER BY ordinal_position) || ')' AS text$
 FROM pg_constraint JOIN standard_schema.key_column_usage ON constraint_name = conname GROUP BY oid;

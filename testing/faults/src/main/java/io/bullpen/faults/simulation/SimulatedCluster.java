@@ -130,6 +130,7 @@ public final class SimulatedCluster {
         return editCatalog(editor -> switch (statement) {
             case Statement.CreateTable table -> editor.createTable(table, _ -> {});
             case Statement.CreateQuery query -> editor.createQueries(List.of(query), USER, _ -> {});
+            case Statement.CreateDefinition definition -> editor.createDefinition(definition, USER, _ -> {});
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop when drop.kind() == Statement.ObjectKind.TABLE -> editor.dropTable(drop, _ -> {});
             case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);

@@ -1,0 +1,69 @@
+package io.bullpen.sql.binder;
+
+import io.bullpen.plan.table.Definition;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.data.QueryException;
+import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import io.bullpen.data.SqlState;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.lexer.Token;
+/** Finds the views and functions of a statement, and tracks whose text is being bound. */
+final class DefinitionExpander {
+    /** Definitions that each use the next one twice expand exponentially. */
+    private static final int MAX_EXPANSION_COUNT = 10_000;
+
+    private static final int MAX_EXPANDED_LENGTH = 4 << 20;
+
+    private final Map<String, Definition> definitions;
+    private final Set<String> activeNames = new HashSet<>();
+    private QuerySyntax syntax;
+    private int expansionCount;
+    private int expandedLength;
+
+    DefinitionExpander(QuerySyntax statementSyntax, Map<String, Definition> definitions) {
+        this.definitions = definitions;
+        syntax = statementSyntax;
+    }
+
+    /** Returns the text of the innermost definition that is being expanded, or else of the statement. */
+    QuerySyntax getSyntax() {
+        return syntax;
+    }
+
+    boolean isExpanding() {
+        return !activeNames.isEmpty();
+    }
+
+    @Nullable
+    Definition findDefinition(SqlIdentifier name) {
+        return SqlNodes.hasName(name, name.names.getLast()) ? definitions.get(name.names.getLast()) : null;
+    }
+
+    /** Applies {@code binder} to the text of {@code definition}. An error in that text gets the position of {@code use}. */
+    <T> T expandDefinition(SqlNode use, Definition definition, Function<QuerySyntax, T> binder) {
+        QuerySyntax outer = syntax;
+        Token token = outer.getToken(use.getParserPosition());
+        expandedLength += definition.sql().length();
+        if (++expansionCount > MAX_EXPANSION_COUNT || expandedLength > MAX_EXPANDED_LENGTH) {
+            throw token.createError(SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "query expands more than %d uses or %d characters of views and functions; simplify it".formatted(MAX_EXPANSION_COUNT, MAX_EXPANDED_LENGTH));
+        }
+        if (!activeNames.add(definition.name())) {
+            throw token.createError(SqlState.FEATURE_NOT_SUPPORTED, "\"%s\" depends on itself; remove the recursion".formatted(definition.name()));
+        }
+        try {
+            syntax = new QuerySyntax(SqlText.of(definition.sql()));
+            return binder.apply(syntax);
+        } catch (QueryException error) {
+            throw token.createError(error.getState(), "in \"%s\": %s".formatted(definition.name(), error.getMessage()));
+        } finally {
+            syntax = outer;
+            activeNames.remove(definition.name());
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.bullpen.plan.table;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import io.bullpen.data.Column;
+import java.util.function.Function;
+import java.util.List;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Stored;
+/** Named SQL text, which the binder expands wherever a query uses the name. A plan has no trace of it. */
+public sealed interface Definition {
+    String name();
+
+    String owner();
+
+    String sql();
+
+    /**
+     * A SELECT.
+     *
+     * @param columnCounts by stream, the number of record columns that {@code sql} sees, which hides those added later
+     */
+    @Stored("View")
+    record View(
+            @Stored("name") String name,
+            @Stored("owner") String owner,
+            @Stored("sql") String sql,
+            @Stored("columns") List<Column> columns,
+            @Stored("columnCounts") SortedMap<String, Integer> columnCounts)
+            implements Definition {
+/** Describes a standing query, whose SQL sees all columns. */
+public View(String name, String owner, String sql, List<Column> columns) { this(name, owner, sql, columns, new TreeMap<>()); } }
+
+    /** A scalar expression over {@code parameters}. */
+    @Stored("SqlFunction")
+    record SqlFunction(
+            @Stored("name") String name,
+            @Stored("owner") String owner,
+            @Stored("sql") String sql,
+            @Stored("parameters") List<Column> parameters,
+            @Stored("resultType") SqlType resultType)
+            implements Definition {
+        public String formatParameters(Function<SqlType, String> typeFormatter) {
+            return parameters.stream().map(parameter -> parameter.name() + " " + typeFormatter.apply(parameter.type())).collect(Collectors.joining(", "));
+        }
+    }
+}

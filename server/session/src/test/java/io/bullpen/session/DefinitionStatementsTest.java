@@ -1,0 +1,136 @@
+package io.bullpen.session;
+
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.bullpen.data.SqlState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DefinitionStatementsTest extends SessionFixture {
+    private static final String BARS = """
+            SELECT symbol, window_time, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+            GROUP BY symbol, window_start, window_end, window_time""";
+    private static final String PAIRS =
+            "SELECT a.symbol, a.ts, b.ts AS previous FROM trades a ASOF JOIN trades b ON a.symbol = b.symbol AND a.ts > b.ts";
+
+    @BeforeEach
+    void createTables() throws InterruptedException {
+        execute(CREATE_TRADES);
+        execute(CREATE_SYMBOLS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VIEW", "QUERY"})
+    void hasThePlanOfTheSameSqlAsASubquery(String kind) throws InterruptedException {
+        execute("CREATE %1$s bars AS %2$s; CREATE %1$s pairs AS %3$s".formatted(kind, BARS, PAIRS));
+        List<String> queries = List.of(
+                "SELECT symbol, SUM(n) OVER (PARTITION BY symbol ORDER BY window_time ROWS 4 PRECEDING) FROM bars b",
+                "SELECT t.ts, n FROM trades t ASOF JOIN bars b ON t.symbol = b.symbol AND t.ts > b.window_time",
+                "SELECT symbol, ts FROM pairs p UNION ALL SELECT symbol, ts FROM pairs p JOIN symbols USING (symbol)",
+                "SELECT MAX(previous) FROM TUMBLE((SELECT * FROM pairs p), DESCRIPTOR(ts), INTERVAL '1' HOUR) GROUP BY window_end");
+        for (int index = 0; index < queries.size(); index++) {
+            String expanded = queries.get(index).replace("bars", "(" + BARS + ")").replace("pairs", "(" + PAIRS + ")");
+            execute("CREATE QUERY actual%1$d AS %2$s; CREATE QUERY expected%1$d AS %3$s".formatted(index, queries.get(index), expanded));
+
+            assertThat(getQuery("actual" + index).query().plan()).isEqualTo(getQuery("expected" + index).query().plan());
+        }
+    }
+
+    @Test
+    void keepsTheColumnsAndTheScopeOfAView() throws InterruptedException {
+        execute("""
+                CREATE VIEW labeled (s, t, label) AS SELECT *, LOWER(symbol) AS symbol FROM trades;
+                CREATE VIEW unnamed AS SELECT *, LOWER(symbol), 7 FROM trades;
+                ALTER TABLE trades ADD COLUMN size INT
+                """);
+        appendTrade(0, 0);
+
+        assertThat(queryRows("WITH trades AS (SELECT 1) SELECT * FROM public.labeled LIMIT 1")).containsExactly("A|2027-01-08 00:00:00|a");
+        assertThat(queryRows("SELECT expr_2, expr_3 FROM unnamed LIMIT 1")).containsExactly("a|7");
+    }
+
+    @Test
+    void convertsTheArgumentsAndTheResultOfAFunction() throws InterruptedException {
+        execute("""
+                CREATE FUNCTION mid(bid DECIMAL(9, 2), ask DECIMAL(9, 2)) RETURNS DECIMAL(9, 3) LANGUAGE SQL IMMUTABLE RETURN (bid + ask) / 2;
+                CREATE FUNCTION alpha(n INT) RETURN 1 / mid(n, 1);
+                INSERT INTO symbols VALUES ('A', 'x', 3);
+                CREATE QUERY smoothed AS SELECT EMA(LENGTH(symbol), alpha(12)) OVER (ORDER BY ts) FROM trades
+                """);
+
+        assertThat(queryRows("SELECT mid(1, '2.255'), mid(NULL, 1), mid(MAX(lot), 0) FROM symbols")).containsExactly("1.630|NULL|1.500");
+        assertFails("SELECT mid(1)", SqlState.UNDEFINED_FUNCTION, "pass 2");
+        assertFails("SELECT alpha(1.5)", SqlState.DATATYPE_MISMATCH, "argument 1 of alpha must be INT");
+        assertFails("CREATE FUNCTION f() RETURN lot", SqlState.UNDEFINED_COLUMN, "lot");
+        assertFails("CREATE FUNCTION f(x INT) RETURN SUM(x)", SqlState.GROUPING_ERROR, "aggregate");
+        assertFails("DROP FUNCTION mid", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "function \"alpha\"");
+        assertFails("CREATE OR REPLACE FUNCTION mid(a INT, b INT) RETURN 2", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "query \"smoothed\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abs", "median", "pi", "now", "case", "lag", "try_cast"})
+    void refusesTheNameOfABuiltInFunction(String name) {
+        assertFails("CREATE FUNCTION " + name + "() RETURN 1", SqlState.DUPLICATE_OBJECT, "choose another name");
+    }
+
+    @Test
+    void refusesChangesThatAffectADependent() throws InterruptedException {
+        execute("""
+                CREATE VIEW listed AS SELECT symbol, ts FROM trades JOIN symbols USING (symbol);
+                CREATE VIEW names AS SELECT symbol FROM listed;
+                CREATE OR REPLACE VIEW listed AS SELECT symbol, ts FROM trades JOIN symbols USING (symbol) WHERE lot > 1
+                """);
+        assertRefused("DROP TABLE symbols", "view \"listed\"");
+        assertRefused("DROP VIEW listed", "view \"names\"");
+        assertRefused("CREATE OR REPLACE VIEW listed AS SELECT 1 AS symbol FROM trades", "view \"names\"");
+
+        execute("CREATE QUERY upstream AS SELECT * FROM names; CREATE QUERY downstream AS SELECT symbol FROM upstream");
+        assertRefused("CREATE OR REPLACE VIEW listed AS SELECT symbol FROM trades", "query \"upstream\"");
+        assertRefused("CREATE OR REPLACE QUERY upstream AS SELECT symbol FROM trades", "query \"downstream\"");
+        assertRefused("DROP QUERY upstream", "query \"downstream\"");
+
+        execute("""
+                CREATE OR REPLACE QUERY upstream AS SELECT *, 1 AS revision FROM names;
+                CREATE OR REPLACE QUERY downstream AS WITH upstream AS (SELECT * FROM trades) SELECT symbol FROM upstream;
+                DROP QUERY upstream; DROP VIEW names; DROP VIEW listed; DROP VIEW IF EXISTS listed
+                """);
+        assertThat(control.catalog.definitions()).isEmpty();
+assertFails("CREATE QUERY late AS SELECT * FROM upstream", SqlState.UNDEFINED_TABLE, "upstream");
+    }
+
+    @Test
+    void refusesRecursionAndExponentialExpansion() throws InterruptedException {
+        execute("CREATE QUERY q AS SELECT * FROM trades; CREATE VIEW v AS SELECT * FROM q; CREATE FUNCTION f0(x INT) RETURN 1");
+        assertFails("CREATE OR REPLACE QUERY q AS SELECT * FROM v", SqlState.FEATURE_NOT_SUPPORTED, "depends on itself");
+        assertFails("CREATE OR REPLACE FUNCTION f0(x INT) RETURN f0(x)", SqlState.FEATURE_NOT_SUPPORTED, "depends on itself");
+
+        String template = "CREATE FUNCTION f%d(x INT) RETURN f%2$d(f%2$d(x))";
+        for (int level = 1; level <= 12; level++) {
+            execute(template.formatted(level, level - 1));
+        }
+        assertFails(template.formatted(13, 12), SqlState.PROGRAM_LIMIT_EXCEEDED, "10000 uses");
+    }
+
+    @Test
+    void listsAndDescribesDefinitions() throws InterruptedException {
+        execute("CREATE VIEW v (s) AS SELECT symbol FROM trades; CREATE FUNCTION twice(x BIGINT) RETURN 2 * x");
+        execute("CREATE VIEW IF NOT EXISTS v AS SELECT 1");
+
+        assertThat(queryRows("SHOW VIEWS")).containsExactly("v|analyst|SELECT symbol FROM trades");
+        assertThat(queryRows("SHOW FUNCTIONS")).containsExactly("twice|x BIGINT|BIGINT|analyst|2 * x");
+        assertThat(queryRows("DESCRIBE v")).startsWith("column|s|VARCHAR NOT NULL");
+        assertThat(queryRows("DESCRIBE FUNCTION twice")).startsWith("parameter|x|BIGINT", "property|returns|BIGINT");
+        assertThat(queryRows("SELECT table_name, view_definition FROM information_schema.views")).containsExactly("v|SELECT symbol FROM trades");
+        assertThat(queryRows("SELECT routine_name, data_type FROM information_schema.routines")).containsExactly("twice|bigint");
+        assertThat(queryRows("SELECT pg_get_function_arguments(oid) FROM pg_proc")).containsExactly("x bigint");
+        assertFails("CREATE OR REPLACE VIEW twice AS SELECT 1", SqlState.DUPLICATE_OBJECT, "function \"twice\"");
+        assertFails("CREATE QUERY v AS SELECT * FROM trades", SqlState.DUPLICATE_OBJECT, "view \"v\"");
+        assertFails("DROP FUNCTION v", SqlState.UNDEFINED_FUNCTION, "SHOW FUNCTIONS");
+    }
+
+    private void assertRefused(String sql, String dependent) {
+        assertFails(sql, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, dependent);
+    }
+}
