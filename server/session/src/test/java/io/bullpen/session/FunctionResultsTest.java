@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,4 +63,11 @@ class FunctionResultsTest extends SessionFixture {
                 .hasMessageContaining(expectedText)
                 .hasFieldOrPropertyWithValue("state", expectedState);
     }
+
+@Test
+void matchesTheDeepestAllowedPatterns() throws InterruptedException {
+ for (String pattern : List.of("(".repeat(2500) + ")".repeat(2500), "(".repeat(1666) + ")*".repeat(1666), "^".repeat(5000))) {
+   assertThat(queryRows("SELECT REGEXP_EXTRACT('a', '" + pattern + "')")).containsExactly("");
+ }
+}
 }

@@ -1,5 +1,6 @@
 package io.bullpen.functions.aggregate;
 
+import java.util.function.DoubleFunction;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.functions.Parameter;
@@ -15,6 +16,7 @@ import java.util.function.UnaryOperator;
  * @param parameters one or two. The second may require a constant.
  * @param typeRule derives the type of the result from that of the first argument
  * @param stateFactory calls in a window share their state if they have the same factory and inputs
+ * @param resultFactory takes the constant of a call, as in {@link StateContext}
  */
 public record AggregateDefinition(
         List<String> names,
@@ -22,7 +24,7 @@ public record AggregateDefinition(
         UnaryOperator<SqlType> typeRule,
         Set<Trait> traits,
         Function<StateContext, ? extends AggregateState> stateFactory,
-        ResultFunction<AggregateState> resultFunction) {
+        DoubleFunction<ResultFunction<AggregateState>> resultFactory) {
 
     /** What the binder and the planner must know about a function. */
     public enum Trait {
@@ -39,22 +41,10 @@ public record AggregateDefinition(
     /** Computes a result from a state. */
     @FunctionalInterface
     public interface ResultFunction<S> {
-        /** Stores a value, NULL or an error in {@code row}. {@code constant} is as in {@link StateContext}. */
-        void writeResult(S state, double constant, Vector target, int row);
-    }
+        /** Stores a value, NULL or an error in {@code row}. */
+void writeResult(S state, Vector target, int row); }
 
-    /** A {@link ResultFunction} that needs no constant. */
-    @FunctionalInterface
-    interface PlainResultFunction<S> extends ResultFunction<S> {
-        void writeResult(S state, Vector target, int row);
-
-        @Override
-        default void writeResult(S state, double constant, Vector target, int row) {
-            writeResult(state, target, row);
-        }
-    }
-
-    static Builder defineAggregate(String... names) {
+static Builder defineAggregate(String... names) {
         return new Builder(List.of(names));
     }
 
@@ -86,14 +76,13 @@ public record AggregateDefinition(
         }
 
         <S extends AggregateState> AggregateDefinition buildWithState(
-                Function<StateContext, S> stateFactory, PlainResultFunction<S> resultFunction) {
-            return buildWithConstant(stateFactory, resultFunction);
+                Function<StateContext, S> stateFactory, ResultFunction<S> resultFunction) {
+            return buildWithConstant(stateFactory, _ -> resultFunction);
         }
 
-        <S extends AggregateState> AggregateDefinition buildWithConstant(
-                Function<StateContext, S> stateFactory, ResultFunction<S> resultFunction) {
+        <S extends AggregateState> AggregateDefinition buildWithConstant(Function<StateContext, S> stateFactory, DoubleFunction<ResultFunction<S>> resultFactory) {
             return new AggregateDefinition(
-                    names, parameters, typeRule, traits, stateFactory, (ResultFunction<AggregateState>) resultFunction);
+                    names, parameters, typeRule, traits, stateFactory, constant -> (ResultFunction<AggregateState>) resultFactory.apply(constant));
         }
     }
 }

@@ -108,12 +108,12 @@ public final class Aggregates {
             .withParameters(NUMBER, new Parameter.Fraction())
             .withResultType(Aggregates::deriveMeanType)
             .withTraits(FALLIBLE, RETAINS_VALUES)
-            .buildWithConstant(SORTED_VALUES, Percentiles::writeContinuous);
+            .buildWithConstant(SORTED_VALUES, fraction -> new Percentile(fraction)::writeContinuous);
 
     public static final AggregateDefinition PERCENTILE_DISC = defineAggregate("PERCENTILE_DISC")
             .withParameters(ANY, new Parameter.Fraction())
             .withTraits(RETAINS_VALUES)
-            .buildWithConstant(SORTED_VALUES, Percentiles::writeDiscrete);
+            .buildWithConstant(SORTED_VALUES, fraction -> new Percentile(fraction)::writeDiscrete);
 
     /** Takes the event time, in an unbounded frame. */
     public static final AggregateDefinition RANK =

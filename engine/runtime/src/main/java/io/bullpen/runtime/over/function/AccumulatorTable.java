@@ -23,7 +23,7 @@ public final class AccumulatorTable extends FrameFunction {
     private final boolean unbounded;
     private final Supplier<AggregateState> factory;
     private final AggregateDefinition.ResultFunction<AggregateState> resultFunction;
-    private final double constant;
+    
     private final List<ArgumentValues> arguments;
     private final Supplier<Vector> resultBuffer;
     private @Nullable AggregateState[] accumulators = {};
@@ -32,12 +32,12 @@ public final class AccumulatorTable extends FrameFunction {
     AccumulatorTable(OverCall call, List<ArgumentValues> arguments) {
         this.arguments = arguments;
         unbounded = call.frame().preceding() == Frame.UNBOUNDED;
-        constant = call.getConstant();
+        double constant = call.getConstant();
         AggregateDefinition definition = call.aggregate().function().getDefinition();
         StateContext context = new StateContext(
                 arguments.stream().map(ArgumentValues::createDomain).toList(), constant, !unbounded);
         factory = () -> definition.stateFactory().apply(context);
-        resultFunction = definition.resultFunction();
+        resultFunction = definition.resultFactory().apply(constant);
         resultBuffer = arguments.getFirst().bindVector(call.aggregate().type());
     }
 
@@ -121,7 +121,7 @@ public final class AccumulatorTable extends FrameFunction {
             for (int row = runs.getStart(run); row < runs.getEnd(run); row++) {
                 cursor.addRow(row, accumulator);
                 if (results != null) {
-                    resultFunction.writeResult(accumulator, constant, results, row);
+                    resultFunction.writeResult(accumulator, results, row);
                 }
             }
         }
@@ -147,7 +147,7 @@ public final class AccumulatorTable extends FrameFunction {
                     cursor.addRow(end, accumulator);
                 }
                 if (results != null) {
-                    resultFunction.writeResult(accumulator, constant, results, row);
+                    resultFunction.writeResult(accumulator, results, row);
                 }
             }
         }

@@ -99,12 +99,11 @@ sealed class StateAccumulator extends ObjectAccumulator<AggregateState> {
     }
 
     ResultWriter bindResults(AggregateCall call) {
-        var function = call.function().getDefinition().resultFunction();
-        double constant = call.getConstant();
+        var function = call.function().getDefinition().resultFactory().apply(call.getConstant());
         return (groups, rowCount, target) -> {
             target.setDictionary(factory.dictionary);
             for (int i = 0; i < rowCount; i++) {
-                function.writeResult(objects.getOrCreateObject(groups[i]), constant, target, i);
+                function.writeResult(objects.getOrCreateObject(groups[i]), target, i);
             }
         };
     }

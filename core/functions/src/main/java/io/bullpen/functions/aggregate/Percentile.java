@@ -7,32 +7,34 @@ import io.bullpen.data.Vector;
 import io.bullpen.functions.Parameter;
 import java.math.BigDecimal;
 
-/** Computes percentiles with integer ranks. A fraction is a whole number of billionths. */
-final class Percentiles {
+/** Computes a percentile with integer ranks. Its fraction is a whole number of billionths. */
+final class Percentile {
     private static final long BILLION = Math.powExact(10L, Parameter.Fraction.SCALE);
 
-    private Percentiles() {}
+    private final long billionths;
 
-    /** Stores the least value that at least {@code fraction} of the values do not exceed. A negative fraction reverses the order. */
-    static void writeDiscrete(SortedValues values, double fraction, Vector target, int row) {
+Percentile(double fraction) { billionths = Math.round(fraction * BILLION); }
+
+    /** Stores the least value that at least the fraction of the values do not exceed. A negative fraction reverses the order. */
+    void writeDiscrete(SortedValues values, Vector target, int row) {
         if (values.size() == 0) {
             target.setMark(row, Vector.NULL);
             return;
         }
         long laterCount =
-                Math.min(multiplyCount(values.size(), BILLION - toBillionths(Math.abs(fraction))), values.size() - 1);
-        int node = values.findNode(fraction < 0 ? laterCount : values.size() - 1 - laterCount);
+                Math.min(multiplyCount(values.size(), BILLION - Math.abs(billionths)), values.size() - 1);
+        int node = values.findNode(billionths < 0 ? laterCount : values.size() - 1 - laterCount);
         target.setWide(row, values.getHighWord(node), values.getLowWord(node));
     }
 
     /** Stores the linear interpolation between the values around the rank {@code fraction * (n - 1)}. */
-    static void writeContinuous(SortedValues values, double fraction, Vector target, int row) {
+    void writeContinuous(SortedValues values, Vector target, int row) {
         if (values.size() == 0) {
             target.setMark(row, Vector.NULL);
             return;
         }
-        long rank = multiplyCount(values.size() - 1, toBillionths(fraction));
-        long weight = (values.size() - 1) % BILLION * toBillionths(fraction) % BILLION;
+        long rank = multiplyCount(values.size() - 1, billionths);
+        long weight = (values.size() - 1) % BILLION * billionths % BILLION;
         int lower = values.findNode(rank);
         int upper = weight == 0 ? lower : values.findNode(rank + 1);
         if (values.getType().kind() == TypeKind.DOUBLE) {
@@ -65,9 +67,7 @@ final class Percentiles {
         }
     }
 
-    private static long toBillionths(double fraction) {
-        return Math.round(fraction * BILLION);
-    }
+    
 
     /** Returns {@code count * billionths / 10^9}, rounded down, without overflow. */
     private static long multiplyCount(long count, long billionths) {
