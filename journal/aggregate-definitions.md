@@ -45,5 +45,6 @@ which subtracts an expired pane. In an unbounded frame, each checkpoint writes a
 
 - The merged code for moments took the high word of a `DOUBLE` for the sign of its significand. The operator tests feed -0.0, for
   which they differ, and got a variance of 4e37.
+- The first limit allowed a pattern of 5,000 characters. That overflowed the stack in RE2/J's compiler and in its matcher, so it is 1,000.
 - DuckDB gave the ascending result for a descending `quantile_disc` in a frame, and could not bind a lambda in `HAVING`. The comparison
   uses the descending form only in windows, and states `ARG_MAX` as a minimum of sort keys.

@@ -1,17 +1,17 @@
 package io.bullpen.sql;
 
 import io.bullpen.data.Column;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.bullpen.data.SqlType;
-import io.bullpen.sql.lexer.TypeParser;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.lexer.Timestamps;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
+import io.bullpen.sql.lexer.TypeParser;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -30,10 +30,16 @@ final class DefinitionParser {
 
     Statement readCreate() {
         boolean orReplace = cursor.tryConsume("or", "replace");
-if (cursor.tryConsume("view")) { return readCreateView(orReplace); }
-if (cursor.tryConsume("function")) { return readCreateFunction(orReplace); }
-if (orReplace || cursor.peekToken().matches("query")) { return readCreateQuery(orReplace); }
-if (readObjectKind() == ObjectKind.TABLE) {
+        if (cursor.tryConsume("view")) {
+            return readCreateView(orReplace);
+        }
+        if (cursor.tryConsume("function")) {
+            return readCreateFunction(orReplace);
+        }
+        if (orReplace || cursor.peekToken().matches("query")) {
+            return readCreateQuery(orReplace);
+        }
+        if (readObjectKind() == ObjectKind.TABLE) {
             boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
             return new TableParser(cursor, readNewName()).readTable(ifNotExists);
         }
@@ -46,33 +52,36 @@ if (readObjectKind() == ObjectKind.TABLE) {
     }
 
     private Statement readCreateView(boolean orReplace) {
- boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
- String name = readNewName().value();
- List<String> columnNames = data.readColumnNames();
- cursor.expectTokens("as");
- return new Statement.CreateView(name, columnNames, data.readQuery(), orReplace, ifNotExists);
-}
+        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        String name = readNewName().value();
+        List<String> columnNames = data.readColumnNames();
+        cursor.expectTokens("as");
+        return new Statement.CreateView(name, columnNames, data.readQuery(), orReplace, ifNotExists);
+    }
 
-private Statement readCreateFunction(boolean orReplace) {
- boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
- String name = readNewName().value();
- Map<String, Column> parameters = new LinkedHashMap<>();
- if (!cursor.tryConsume("(", ")")) {
-   cursor.forEachElement(() -> {
-     String parameter = data.readNewColumnName(parameters.keySet());
-     parameters.put(parameter, new Column(parameter, TypeParser.readType(cursor), true));
-   });
- }
- SqlType resultType = cursor.tryConsume("returns") ? TypeParser.readType(cursor) : null;
- while (!cursor.tryConsume("return")) {
-   if (!cursor.tryConsume("language", "sql") && !cursor.tryConsume("immutable") && !cursor.tryConsume("deterministic")) {
-     throw cursor.createSyntaxError("RETURN and an expression");
-   }
- }
- return new Statement.CreateFunction(name, List.copyOf(parameters.values()), resultType, data.readFragment(), orReplace, ifNotExists);
-}
+    private Statement readCreateFunction(boolean orReplace) {
+        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        String name = readNewName().value();
+        Map<String, Column> parameters = new LinkedHashMap<>();
+        if (!cursor.tryConsume("(", ")")) {
+            cursor.forEachElement(() -> {
+                String parameter = data.readNewColumnName(parameters.keySet());
+                parameters.put(parameter, new Column(parameter, TypeParser.readType(cursor), true));
+            });
+        }
+        SqlType resultType = cursor.tryConsume("returns") ? TypeParser.readType(cursor) : null;
+        while (!cursor.tryConsume("return")) {
+            if (!cursor.tryConsume("language", "sql")
+                    && !cursor.tryConsume("immutable")
+                    && !cursor.tryConsume("deterministic")) {
+                throw cursor.createSyntaxError("RETURN and an expression");
+            }
+        }
+        return new Statement.CreateFunction(
+                name, List.copyOf(parameters.values()), resultType, data.readFragment(), orReplace, ifNotExists);
+    }
 
-private Statement.CreateQuery readCreateQuery(boolean orReplace) {
+    private Statement.CreateQuery readCreateQuery(boolean orReplace) {
         cursor.expectTokens("query");
         boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
         String name = readNewName().value();
@@ -84,14 +93,18 @@ private Statement.CreateQuery readCreateQuery(boolean orReplace) {
     Statement readDrop() {
         ObjectKind kind = readObjectKind();
         boolean ifExists = cursor.tryConsume("if", "exists");
-        return new Statement.Drop(kind, readName(), ifExists, (kind == ObjectKind.TABLE || kind == ObjectKind.QUERY) && cursor.tryConsume("purge"));
+        return new Statement.Drop(
+                kind,
+                readName(),
+                ifExists,
+                (kind == ObjectKind.TABLE || kind == ObjectKind.QUERY) && cursor.tryConsume("purge"));
     }
 
     Statement readAlter() {
         return switch (readObjectKind()) {
             case TABLE -> readAlterTable(data.readTableName());
             case USER -> readUserAttributes();
-case VIEW, FUNCTION -> throw cursor.createSyntaxError(cursor.peekToken(-1), "use CREATE OR REPLACE");
+            case VIEW, FUNCTION -> throw cursor.createSyntaxError(cursor.peekToken(-1), "use CREATE OR REPLACE");
             case QUERY -> {
                 String name = readName();
                 cursor.expectTokens("resume");

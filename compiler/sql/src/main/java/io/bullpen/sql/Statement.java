@@ -1,11 +1,11 @@
 package io.bullpen.sql;
 
 import io.bullpen.data.Column;
-import io.bullpen.plan.table.Definition;
-import java.util.Locale;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +14,19 @@ public sealed interface Statement {
     /** The kinds of named objects. */
     enum ObjectKind {
         TABLE,
-        QUERY, VIEW, FUNCTION, USER;
+        QUERY,
+        VIEW,
+        FUNCTION,
+        USER;
 
-public static ObjectKind of(Definition definition) { return definition instanceof Definition.View ? VIEW : FUNCTION; }
+        public static ObjectKind of(Definition definition) {
+            return definition instanceof Definition.View ? VIEW : FUNCTION;
+        }
 
-/** Returns a phrase for messages, such as {@code view "bars"}. */
-public String formatName(String name) { return "%s \"%s\"".formatted(name().toLowerCase(Locale.ROOT), name); }
+        /** Returns a phrase for messages, such as {@code view "bars"}. */
+        public String formatName(String name) {
+            return "%s \"%s\"".formatted(name().toLowerCase(Locale.ROOT), name);
+        }
     }
 
     /**
@@ -34,21 +41,33 @@ public String formatName(String name) { return "%s \"%s\"".formatted(name().toLo
     record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {}
 
     /** Creates a view or a function. */
-sealed interface CreateDefinition extends Statement { String name();
+    sealed interface CreateDefinition extends Statement {
+        String name();
 
-boolean orReplace();
+        boolean orReplace();
 
-boolean ifNotExists();
+        boolean ifNotExists();
 
-default ObjectKind getKind() { return this instanceof CreateView ? ObjectKind.VIEW : ObjectKind.FUNCTION; } }
+        default ObjectKind getKind() {
+            return this instanceof CreateView ? ObjectKind.VIEW : ObjectKind.FUNCTION;
+        }
+    }
 
-/** Creates a view. Empty {@code columnNames} mean those of the query. */
-record CreateView(String name, List<String> columnNames, SqlText query, boolean orReplace, boolean ifNotExists) implements CreateDefinition {}
+    /** Creates a view. Empty {@code columnNames} mean those of the query. */
+    record CreateView(String name, List<String> columnNames, SqlText query, boolean orReplace, boolean ifNotExists)
+            implements CreateDefinition {}
 
-/** Creates a function. A null {@code resultType} means that of the body. */
-record CreateFunction(String name, List<Column> parameters, @Nullable SqlType resultType, SqlText body, boolean orReplace, boolean ifNotExists) implements CreateDefinition {}
+    /** Creates a function. A null {@code resultType} means that of the body. */
+    record CreateFunction(
+            String name,
+            List<Column> parameters,
+            @Nullable SqlType resultType,
+            SqlText body,
+            boolean orReplace,
+            boolean ifNotExists)
+            implements CreateDefinition {}
 
-/** Creates a standing query. */
+    /** Creates a standing query. */
     record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
             implements Statement {}
 

@@ -1,6 +1,5 @@
 package io.bullpen.sql;
 
-import java.util.Map;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,7 +152,8 @@ class QueryTranslationTest {
         BoundedQuery query = QueryTranslator.translateSelect(
                 SqlText.of(
                         "SELECT s.symbol FROM symbols s ORDER BY s.symbol, 1 DESC NULLS FIRST OFFSET 2 ROWS FETCH FIRST 5 ROWS ONLY"),
-                TestQueries.TABLES, Map.of(),
+                TestQueries.TABLES,
+                Map.of(),
                 Instant.EPOCH);
 
         assertThat(query.plan().findStream().name()).isEqualTo("symbols");
@@ -168,7 +169,8 @@ class QueryTranslationTest {
     @ParameterizedTest
     @ValueSource(strings = {"5", "'5'"})
     void acceptsLimitAsClientsBindIt(String limit) {
-        assertThat(QueryTranslator.translateSelect(SqlText.of("SELECT 1 LIMIT " + limit), List.of(), Map.of(), Instant.EPOCH)
+        assertThat(QueryTranslator.translateSelect(
+                                SqlText.of("SELECT 1 LIMIT " + limit), List.of(), Map.of(), Instant.EPOCH)
                         .limit())
                 .isEqualTo(5);
     }

@@ -1,8 +1,8 @@
 package io.bullpen.catalog;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ public record Catalog(
         @Stored("streams") SortedMap<String, StreamEntry> streams,
         @Stored("references") SortedMap<String, ReferenceEntry> references,
         @Stored(value = "definitions", defaultJson = "{}") SortedMap<String, Definition> definitions,
-@Stored("queries") SortedMap<Integer, QueryEntry> queries,
+        @Stored("queries") SortedMap<Integer, QueryEntry> queries,
         @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
         @Stored("plans") SortedMap<Integer, PlanEntry> plans,
         @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
@@ -46,7 +46,8 @@ public record Catalog(
             0,
             1,
             null,
-            new TreeMap<>(), new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
@@ -60,7 +61,7 @@ public record Catalog(
         streams = Collections.unmodifiableSortedMap(streams);
         references = Collections.unmodifiableSortedMap(references);
         definitions = Collections.unmodifiableSortedMap(definitions);
-queries = Collections.unmodifiableSortedMap(queries);
+        queries = Collections.unmodifiableSortedMap(queries);
         dataflows = Collections.unmodifiableSortedMap(dataflows);
         plans = Collections.unmodifiableSortedMap(plans);
     }
@@ -73,7 +74,7 @@ queries = Collections.unmodifiableSortedMap(queries);
         SortedMap<String, StreamEntry> newStreams = new TreeMap<>(streams);
         SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
         SortedMap<String, Definition> newDefinitions = new TreeMap<>(definitions);
-SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
+        SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
         SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
         SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
         List<SourceGap> newGaps = new ArrayList<>(gaps);
@@ -85,9 +86,10 @@ SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
                 case CatalogChange.RemoveUser(String name) -> newUsers.remove(name);
                 case StreamEntry entry -> newStreams.put(entry.table().name(), entry);
                 case ReferenceEntry entry -> newReferences.put(entry.table().name(), entry);
-                case CatalogChange.PutDefinition(Definition definition) -> newDefinitions.put(definition.name(), definition);
-case CatalogChange.RemoveDefinition(String name) -> newDefinitions.remove(name);
-case QueryEntry entry -> {
+                case CatalogChange.PutDefinition(Definition definition) ->
+                    newDefinitions.put(definition.name(), definition);
+                case CatalogChange.RemoveDefinition(String name) -> newDefinitions.remove(name);
+                case QueryEntry entry -> {
                     newQueries.put(entry.query().id(), entry);
                     newNextId = Math.max(newNextId, entry.query().id() + 1);
                 }
@@ -156,7 +158,9 @@ case QueryEntry entry -> {
                 newLeader,
                 newUsers,
                 newStreams,
-                newReferences, newDefinitions, newQueries,
+                newReferences,
+                newDefinitions,
+                newQueries,
                 newDataflows,
                 newPlans,
                 List.copyOf(newGaps),
@@ -167,9 +171,14 @@ case QueryEntry entry -> {
         return Optional.ofNullable(users.get(name));
     }
 
-    public <T extends Definition> List<T> listDefinitions(Class<T> kind) { return definitions.values().stream().filter(kind::isInstance).map(kind::cast).toList(); }
+    public <T extends Definition> List<T> listDefinitions(Class<T> kind) {
+        return definitions.values().stream()
+                .filter(kind::isInstance)
+                .map(kind::cast)
+                .toList();
+    }
 
-public List<SourceGap> listGaps(String table) {
+    public List<SourceGap> listGaps(String table) {
         return gaps.stream().filter(gap -> gap.table().equals(table)).toList();
     }
 

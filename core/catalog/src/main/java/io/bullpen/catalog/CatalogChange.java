@@ -1,7 +1,7 @@
 package io.bullpen.catalog;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
@@ -17,7 +17,9 @@ public sealed interface CatalogChange
                 UserEntry,
                 SourceGap,
                 QueryFailure,
-                CatalogChange.PutDefinition, CatalogChange.RemoveDefinition, CatalogChange.RemoveUser,
+                CatalogChange.PutDefinition,
+                CatalogChange.RemoveDefinition,
+                CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.AddArrivalBounds,
                 CatalogChange.SetTiming,
@@ -86,14 +88,14 @@ public sealed interface CatalogChange
             @Stored("table") String table, @Stored("change") ReferenceEntry.Change change) implements CatalogChange {}
 
     /** Adds or replaces a view or a function. */
-@Stored("PutDefinition")
-record PutDefinition(@Stored("definition") Definition definition) implements CatalogChange {}
+    @Stored("PutDefinition")
+    record PutDefinition(@Stored("definition") Definition definition) implements CatalogChange {}
 
-/** Removes a view or a function that nothing uses. */
-@Stored("RemoveDefinition")
-record RemoveDefinition(@Stored("name") String name) implements CatalogChange {}
+    /** Removes a view or a function that nothing uses. */
+    @Stored("RemoveDefinition")
+    record RemoveDefinition(@Stored("name") String name) implements CatalogChange {}
 
-/** Removes a user who owns nothing. */
+    /** Removes a user who owns nothing. */
     @Stored("RemoveUser")
     record RemoveUser(@Stored("name") String name) implements CatalogChange {}
 

@@ -1,6 +1,5 @@
 package io.bullpen.catalog;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
@@ -12,6 +11,7 @@ import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.PathStep;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +26,8 @@ final class CatalogCodec {
     private static final Json JSON = Json.forStoredData(
             CatalogChange.class,
             DataflowChange.class,
-            LogicalNode.class, Definition.class,
+            LogicalNode.class,
+            Definition.class,
             Expression.class,
             ColumnSource.class,
             PathStep.class);

@@ -19,8 +19,8 @@ import java.util.function.Function;
 
 /** Regular expressions in the syntax of RE2. They never backtrack, so their time is linear in the length of the text. */
 public final class RegexFunctions {
-    /** RE2/J expands counted repetitions without a limit, and its matcher recurses through the result. */
-    private static final int MAX_EXPANDED_LENGTH = 5_000;
+    /** RE2/J expands counted repetitions without a limit, and its compiler and matcher recurse through the result. */
+    private static final int MAX_EXPANDED_LENGTH = 1_000;
 
     /** The search for each match may scan the rest of the text. */
     private static final int MAX_REPLACEMENT_COUNT = 1_000;
@@ -72,7 +72,7 @@ public final class RegexFunctions {
         if (estimateExpandedLength(text) > MAX_EXPANDED_LENGTH) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the length of the pattern times its repetition counts exceeds %d; use * or + instead of a count"
+                    "pattern has more than %d characters once its repetition counts are expanded; shorten it, or use * or +"
                             .formatted(MAX_EXPANDED_LENGTH));
         }
         try {
@@ -88,17 +88,17 @@ public final class RegexFunctions {
     /** Returns an upper bound, for which all repeated groups count as nested around the whole pattern. */
     private static double estimateExpandedLength(String pattern) {
         double groupFactor = 1;
-        double atomFactor = 1;
+        double length = pattern.length();
         Matcher repetition = REPETITION.matcher(pattern);
         while (repetition.find()) {
             double count = Math.max(1, Double.parseDouble(repetition.group(2)));
             if (repetition.group(1) == null) {
-                atomFactor = Math.max(atomFactor, count);
+                length += count;
             } else {
                 groupFactor *= count;
             }
         }
-        return pattern.length() * groupFactor * atomFactor;
+        return length * groupFactor;
     }
 
     private static List<Function<Matcher, String>> parseReplacement(Pattern pattern, String replacement) {

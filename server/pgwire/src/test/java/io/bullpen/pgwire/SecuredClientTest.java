@@ -104,20 +104,20 @@ class SecuredClientTest {
     }
 
     @Test
-void letsOnlyOwnersChangeViewsAndFunctions() throws SQLException {
- execute(administrator, "CREATE FUNCTION one() RETURN 1");
- try (Connection analyst = connect(leader, "ann", "sésame")) {
-   execute(analyst, "CREATE VIEW v AS SELECT one()");
-   assertRefused("42501", () -> execute(analyst, "CREATE OR REPLACE FUNCTION one() RETURN 2"));
-   assertRefused("42501", () -> execute(analyst, "DROP FUNCTION one"));
-   execute(administrator, "CREATE OR REPLACE VIEW v AS SELECT 2");
-   assertRefused("2BP01", () -> execute(administrator, "DROP USER ann"));
-   execute(analyst, "DROP VIEW v");
- }
-}
+    void letsOnlyOwnersChangeViewsAndFunctions() throws SQLException {
+        execute(administrator, "CREATE FUNCTION one() RETURN 1");
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            execute(analyst, "CREATE VIEW v AS SELECT one()");
+            assertRefused("42501", () -> execute(analyst, "CREATE OR REPLACE FUNCTION one() RETURN 2"));
+            assertRefused("42501", () -> execute(analyst, "DROP FUNCTION one"));
+            execute(administrator, "CREATE OR REPLACE VIEW v AS SELECT 2");
+            assertRefused("2BP01", () -> execute(administrator, "DROP USER ann"));
+            execute(analyst, "DROP VIEW v");
+        }
+    }
 
-@Test
-void appliesUserChangesToOpenSessions() throws SQLException {
+    @Test
+    void appliesUserChangesToOpenSessions() throws SQLException {
         try (Connection analyst = connect(leader, "ann", "sésame")) {
             execute(analyst, "ALTER USER ann PASSWORD 'changed'");
             assertRefused("28P01", () -> connect(leader, "ann", "sésame"));

@@ -157,7 +157,7 @@ final class ClientSession implements SqlSession {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
             case Statement.CreateDefinition create -> Execution.withoutRows(() -> writes.createDefinition(create));
-case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.Drop drop -> prepareDrop(drop);
             case Statement.AddColumn add -> Execution.withoutRows(() -> writes.addColumn(add));
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
@@ -201,7 +201,7 @@ case Statement.Drop drop -> prepareDrop(drop);
             case TABLE -> Execution.withoutRows(() -> writes.dropTable(drop));
             case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
             case VIEW, FUNCTION -> Execution.withoutRows(() -> writes.dropDefinition(drop));
-case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
+            case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
         };
     }
 

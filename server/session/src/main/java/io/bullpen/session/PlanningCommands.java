@@ -38,7 +38,8 @@ record PlanningCommands(ClusterControl control, StreamSampler sampler) {
 
     Execution prepareExplain(Statement.Explain statement) {
         Catalog catalog = control.getCatalog();
-        LogicalPlan plan = QueryTranslator.translateQuery(statement.query(), CatalogLookup.listTables(catalog), CatalogLookup.collectDefinitions(catalog));
+        LogicalPlan plan = QueryTranslator.translateQuery(
+                statement.query(), CatalogLookup.listTables(catalog), CatalogLookup.collectDefinitions(catalog));
         return new Execution(QueryExplanation.COLUMNS, () -> {
             ensureSample(catalog, plan);
             return toResult(QueryExplanation.explainSelect(control, catalog, statement, plan));

@@ -51,8 +51,8 @@ final class SelectCommands {
 
     Execution prepareSelect(SqlText sql) {
         Catalog catalog = control.getCatalog();
-        BoundedQuery query =
-                QueryTranslator.translateSelect(sql, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), clock.instant());
+        BoundedQuery query = QueryTranslator.translateSelect(
+                sql, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), clock.instant());
         return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 

@@ -71,7 +71,8 @@ final class StatementParameters {
     }
 
     private void bindQuery(SqlText query) {
-        var _ = QueryTranslator.translateSelect(query, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), Instant.EPOCH);
+        var _ = QueryTranslator.translateSelect(
+                query, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), Instant.EPOCH);
     }
 
     private static void bindAssignments(Table table, Collection<String> names, List<SqlText> values) {

@@ -85,14 +85,16 @@ final class WriteCommands {
     }
 
     Result createDefinition(Statement.CreateDefinition statement) throws InterruptedException {
- awaitChange(notices -> editor.createDefinition(statement, user, notices));
- return new Result.Completion("CREATE " + statement.getKind()); }
+        awaitChange(notices -> editor.createDefinition(statement, user, notices));
+        return new Result.Completion("CREATE " + statement.getKind());
+    }
 
-Result dropDefinition(Statement.Drop statement) throws InterruptedException {
- awaitChange(notices -> editor.dropDefinition(statement, user, notices));
- return new Result.Completion("DROP " + statement.kind()); }
+    Result dropDefinition(Statement.Drop statement) throws InterruptedException {
+        awaitChange(notices -> editor.dropDefinition(statement, user, notices));
+        return new Result.Completion("DROP " + statement.kind());
+    }
 
-Result createUser(Statement.CreateUser statement) throws InterruptedException {
+    Result createUser(Statement.CreateUser statement) throws InterruptedException {
         awaitChange(notices -> editor.createUser(statement, user, notices));
         return new Result.Completion("CREATE USER");
     }

@@ -1,12 +1,13 @@
 package io.bullpen.session;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.bullpen.data.SqlState;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.SqlState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionStatementsTest extends SessionFixture {
     private static final String BARS = """
@@ -31,10 +32,13 @@ class DefinitionStatementsTest extends SessionFixture {
                 "SELECT symbol, ts FROM pairs p UNION ALL SELECT symbol, ts FROM pairs p JOIN symbols USING (symbol)",
                 "SELECT MAX(previous) FROM TUMBLE((SELECT * FROM pairs p), DESCRIPTOR(ts), INTERVAL '1' HOUR) GROUP BY window_end");
         for (int index = 0; index < queries.size(); index++) {
-            String expanded = queries.get(index).replace("bars", "(" + BARS + ")").replace("pairs", "(" + PAIRS + ")");
-            execute("CREATE QUERY actual%1$d AS %2$s; CREATE QUERY expected%1$d AS %3$s".formatted(index, queries.get(index), expanded));
+            String expanded =
+                    queries.get(index).replace("bars", "(" + BARS + ")").replace("pairs", "(" + PAIRS + ")");
+            execute("CREATE QUERY actual%1$d AS %2$s; CREATE QUERY expected%1$d AS %3$s"
+                    .formatted(index, queries.get(index), expanded));
 
-            assertThat(getQuery("actual" + index).query().plan()).isEqualTo(getQuery("expected" + index).query().plan());
+            assertThat(getQuery("actual" + index).query().plan())
+                    .isEqualTo(getQuery("expected" + index).query().plan());
         }
     }
 
@@ -47,7 +51,8 @@ class DefinitionStatementsTest extends SessionFixture {
                 """);
         appendTrade(0, 0);
 
-        assertThat(queryRows("WITH trades AS (SELECT 1) SELECT * FROM public.labeled LIMIT 1")).containsExactly("A|2027-01-08 00:00:00|a");
+        assertThat(queryRows("WITH trades AS (SELECT 1) SELECT * FROM public.labeled LIMIT 1"))
+                .containsExactly("A|2027-01-08 00:00:00|a");
         assertThat(queryRows("SELECT expr_2, expr_3 FROM unnamed LIMIT 1")).containsExactly("a|7");
     }
 
@@ -60,13 +65,17 @@ class DefinitionStatementsTest extends SessionFixture {
                 CREATE QUERY smoothed AS SELECT EMA(LENGTH(symbol), alpha(12)) OVER (ORDER BY ts) FROM trades
                 """);
 
-        assertThat(queryRows("SELECT mid(1, '2.255'), mid(NULL, 1), mid(MAX(lot), 0) FROM symbols")).containsExactly("1.630|NULL|1.500");
+        assertThat(queryRows("SELECT mid(1, '2.255'), mid(NULL, 1), mid(MAX(lot), 0) FROM symbols"))
+                .containsExactly("1.630|NULL|1.500");
         assertFails("SELECT mid(1)", SqlState.UNDEFINED_FUNCTION, "pass 2");
         assertFails("SELECT alpha(1.5)", SqlState.DATATYPE_MISMATCH, "argument 1 of alpha must be INT");
         assertFails("CREATE FUNCTION f() RETURN lot", SqlState.UNDEFINED_COLUMN, "lot");
         assertFails("CREATE FUNCTION f(x INT) RETURN SUM(x)", SqlState.GROUPING_ERROR, "aggregate");
         assertFails("DROP FUNCTION mid", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "function \"alpha\"");
-        assertFails("CREATE OR REPLACE FUNCTION mid(a INT, b INT) RETURN 2", SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "query \"smoothed\"");
+        assertFails(
+                "CREATE OR REPLACE FUNCTION mid(a INT, b INT) RETURN 2",
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "query \"smoothed\"");
     }
 
     @ParameterizedTest
@@ -97,14 +106,19 @@ class DefinitionStatementsTest extends SessionFixture {
                 DROP QUERY upstream; DROP VIEW names; DROP VIEW listed; DROP VIEW IF EXISTS listed
                 """);
         assertThat(control.catalog.definitions()).isEmpty();
-assertFails("CREATE QUERY late AS SELECT * FROM upstream", SqlState.UNDEFINED_TABLE, "upstream");
+        assertFails("CREATE QUERY late AS SELECT * FROM upstream", SqlState.UNDEFINED_TABLE, "upstream");
     }
 
     @Test
     void refusesRecursionAndExponentialExpansion() throws InterruptedException {
-        execute("CREATE QUERY q AS SELECT * FROM trades; CREATE VIEW v AS SELECT * FROM q; CREATE FUNCTION f0(x INT) RETURN 1");
-        assertFails("CREATE OR REPLACE QUERY q AS SELECT * FROM v", SqlState.FEATURE_NOT_SUPPORTED, "depends on itself");
-        assertFails("CREATE OR REPLACE FUNCTION f0(x INT) RETURN f0(x)", SqlState.FEATURE_NOT_SUPPORTED, "depends on itself");
+        execute(
+                "CREATE QUERY q AS SELECT * FROM trades; CREATE VIEW v AS SELECT * FROM q; CREATE FUNCTION f0(x INT) RETURN 1");
+        assertFails(
+                "CREATE OR REPLACE QUERY q AS SELECT * FROM v", SqlState.FEATURE_NOT_SUPPORTED, "depends on itself");
+        assertFails(
+                "CREATE OR REPLACE FUNCTION f0(x INT) RETURN f0(x)",
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "depends on itself");
 
         String template = "CREATE FUNCTION f%d(x INT) RETURN f%2$d(f%2$d(x))";
         for (int level = 1; level <= 12; level++) {
@@ -122,9 +136,12 @@ assertFails("CREATE QUERY late AS SELECT * FROM upstream", SqlState.UNDEFINED_TA
         assertThat(queryRows("SHOW FUNCTIONS")).containsExactly("twice|x BIGINT|BIGINT|analyst|2 * x");
         assertThat(queryRows("DESCRIBE v")).startsWith("column|s|VARCHAR NOT NULL");
         assertThat(queryRows("DESCRIBE FUNCTION twice")).startsWith("parameter|x|BIGINT", "property|returns|BIGINT");
-        assertThat(queryRows("SELECT table_name, view_definition FROM information_schema.views")).containsExactly("v|SELECT symbol FROM trades");
-        assertThat(queryRows("SELECT routine_name, data_type FROM information_schema.routines")).containsExactly("twice|bigint");
-        assertThat(queryRows("SELECT pg_get_function_arguments(oid) FROM pg_proc")).containsExactly("x bigint");
+        assertThat(queryRows("SELECT table_name, view_definition FROM information_schema.views"))
+                .containsExactly("v|SELECT symbol FROM trades");
+        assertThat(queryRows("SELECT routine_name, data_type FROM information_schema.routines"))
+                .containsExactly("twice|bigint");
+        assertThat(queryRows("SELECT pg_get_function_arguments(oid) FROM pg_proc"))
+                .containsExactly("x bigint");
         assertFails("CREATE OR REPLACE VIEW twice AS SELECT 1", SqlState.DUPLICATE_OBJECT, "function \"twice\"");
         assertFails("CREATE QUERY v AS SELECT * FROM trades", SqlState.DUPLICATE_OBJECT, "view \"v\"");
         assertFails("DROP FUNCTION v", SqlState.UNDEFINED_FUNCTION, "SHOW FUNCTIONS");

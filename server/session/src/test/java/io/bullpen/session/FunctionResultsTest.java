@@ -1,12 +1,12 @@
 package io.bullpen.session;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.SqlState;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,7 +38,7 @@ class FunctionResultsTest extends SessionFixture {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             REGEXP_EXTRACT('BRK.B', '\\.(.)', 1), REGEXP_EXTRACT('BRK', '\\.'), REGEXP_EXTRACT('ab', '(x)?b'); B|NULL|b
             REGEXP_REPLACE('a1b22', '([a-z])(\\d+)', '\\2\\\\\\1$1'), REGEXP_REPLACE('a😀', '', '-'); 1\\a$122\\b$1|-a-😀-
-            REGEXP_LIKE(LPAD('!', 1000, 'a'), '^(a+)+$'), REGEXP('a', '(a?a?a?a?a?a?a?a?a?){200}'); f|t
+            REGEXP_LIKE(LPAD('!', 1000, 'a'), '^(a+)+$'), REGEXP('a', '(a?a?a?a?a?a?a?a?a?){40}'); f|t
             ROUND(1.2345, 7 / 2), ROUND(1.2345, CAST(SQRT(5) AS INT)), 'ab' LIKE LOWER('A') || '%'; 1.235|1.23|t
             """)
     void computesScalars(String items, String expectedRow) throws InterruptedException {
@@ -64,10 +64,12 @@ class FunctionResultsTest extends SessionFixture {
                 .hasFieldOrPropertyWithValue("state", expectedState);
     }
 
-@Test
-void matchesTheDeepestAllowedPatterns() throws InterruptedException {
- for (String pattern : List.of("(".repeat(2500) + ")".repeat(2500), "(".repeat(1666) + ")*".repeat(1666), "^".repeat(5000))) {
-   assertThat(queryRows("SELECT REGEXP_EXTRACT('a', '" + pattern + "')")).containsExactly("");
- }
-}
+    @Test
+    void matchesTheDeepestAllowedPatterns() throws InterruptedException {
+        for (String pattern : List.of(
+                "(".repeat(500) + ")".repeat(500), "(".repeat(333) + ")*".repeat(333), "()".repeat(500), "b{0,992}")) {
+            assertThat(queryRows("SELECT REGEXP_EXTRACT('a', '" + pattern + "')"))
+                    .containsExactly("");
+        }
+    }
 }

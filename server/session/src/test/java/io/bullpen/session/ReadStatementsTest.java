@@ -68,8 +68,6 @@ class ReadStatementsTest extends SessionFixture {
         assertThatThrownBy(() -> queryRows("SELECT SUM(1 / n) FROM q")).hasMessageContaining("division by zero");
     }
 
-    
-
     @Test
     void joinsStoredRows() throws InterruptedException {
         appendResults(0, 3000);
@@ -190,7 +188,8 @@ class ReadStatementsTest extends SessionFixture {
         }
         var query = QueryTranslator.translateSelect(
                 new SqlText(COUNTS.replace("'1'", "'0.5'"), 0),
-                CommittedRows.listRelations(control.catalog), Map.of(),
+                CommittedRows.listRelations(control.catalog),
+                Map.of(),
                 Instant.EPOCH);
         try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));

@@ -64,15 +64,16 @@ record Arguments(String function, List<Expression> values) {
     }
 
     /** Converts an argument to {@code type}, unless it is a number of a wider kind than an integer or DECIMAL {@code type}. */
-Expression getConverted(int index, SqlType type) {
- Expression value = Coercions.adaptLiteral(values.get(index), type);
- if (!TypeRules.isInteger(value.type()) && TypeRules.promoteType(type, value.type()).kind() != type.kind()) {
-   throw Coercions.createMismatchError(describeArgument(index), type.toString(), value);
- }
- return Coercions.requireType(value, type, describeArgument(index));
-}
+    Expression getConverted(int index, SqlType type) {
+        Expression value = Coercions.adaptLiteral(values.get(index), type);
+        if (!TypeRules.isInteger(value.type())
+                && TypeRules.promoteType(type, value.type()).kind() != type.kind()) {
+            throw Coercions.createMismatchError(describeArgument(index), type.toString(), value);
+        }
+        return Coercions.requireType(value, type, describeArgument(index));
+    }
 
-String getConstant(int index, SqlType type) {
+    String getConstant(int index, SqlType type) {
         return Literals.requireConstant(values.get(index), type, describeArgument(index));
     }
 

@@ -52,9 +52,11 @@ final class BindingContext {
         this.statementTime = statementTime;
     }
 
-    DefinitionExpander getExpander() { return expander; }
+    DefinitionExpander getExpander() {
+        return expander;
+    }
 
-/** Returns null if the result must not depend on the clock. */
+    /** Returns null if the result must not depend on the clock. */
     @Nullable
     Instant getStatementTime() {
         return statementTime;
@@ -70,7 +72,9 @@ final class BindingContext {
     }
 
     boolean isAsOfJoin(SqlJoin join) {
-        return expander.getSyntax().getToken(join.getJoinTypeNode().getParserPosition()).matches("asof");
+        return expander.getSyntax()
+                .getToken(join.getJoinTypeNode().getParserPosition())
+                .matches("asof");
     }
 
     /** Bounds the size of the plan, in which each use of a common table expression is a copy. */

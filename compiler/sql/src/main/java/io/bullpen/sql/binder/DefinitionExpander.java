@@ -1,17 +1,18 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.table.Definition;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.QueryException;
-import java.util.Set;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.lexer.Token;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the views and functions of a statement, and tracks whose text is being bound. */
 final class DefinitionExpander {
     /** Definitions that each use the next one twice expand exponentially. */
@@ -50,11 +51,15 @@ final class DefinitionExpander {
         Token token = outer.getToken(use.getParserPosition());
         expandedLength += definition.sql().length();
         if (++expansionCount > MAX_EXPANSION_COUNT || expandedLength > MAX_EXPANDED_LENGTH) {
-            throw token.createError(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "query expands more than %d uses or %d characters of views and functions; simplify it".formatted(MAX_EXPANSION_COUNT, MAX_EXPANDED_LENGTH));
+            throw token.createError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "query expands more than %d uses or %d characters of views and functions; simplify it"
+                            .formatted(MAX_EXPANSION_COUNT, MAX_EXPANDED_LENGTH));
         }
         if (!activeNames.add(definition.name())) {
-            throw token.createError(SqlState.FEATURE_NOT_SUPPORTED, "\"%s\" depends on itself; remove the recursion".formatted(definition.name()));
+            throw token.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "\"%s\" depends on itself; remove the recursion".formatted(definition.name()));
         }
         try {
             syntax = new QuerySyntax(SqlText.of(definition.sql()));

@@ -1,7 +1,6 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.Column;
-import io.bullpen.plan.table.Definition;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -9,6 +8,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.sql.lexer.CastTarget;
 import io.bullpen.sql.lexer.TokenCursor;
 import io.bullpen.sql.lexer.TypeParser;
@@ -26,9 +26,9 @@ import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.jspecify.annotations.Nullable;
@@ -152,9 +152,11 @@ final class ExpressionBinder {
     }
 
     private Expression bindCall(SqlCall call) {
- if (call.getOperator() instanceof SqlUnresolvedFunction operator && context.getExpander().findDefinition(operator.getNameAsId()) instanceof Definition.SqlFunction function) {
-   return bindSqlFunction(call, function);
- }
+        if (call.getOperator() instanceof SqlUnresolvedFunction operator
+                && context.getExpander().findDefinition(operator.getNameAsId())
+                        instanceof Definition.SqlFunction function) {
+            return bindSqlFunction(call, function);
+        }
         return switch (call.getKind()) {
             case OVER -> overBinder.apply(call);
             case AND ->
@@ -180,26 +182,34 @@ final class ExpressionBinder {
     }
 
     private Expression bindSqlFunction(SqlCall call, Definition.SqlFunction function) {
- refuseQuantifier(call);
- Arguments arguments = new Arguments(function.name(), bindExpressions(call.getOperandList())).requireCount(function.parameters().size());
- List<NameScope.Field> fields = new ArrayList<>();
- for (Column parameter : function.parameters()) {
-   fields.add(new NameScope.Field(function.name(), parameter.name(), arguments.getConverted(fields.size(), parameter.type())));
- }
- ExpressionBinder bodyBinder = new ExpressionBinder(context, new NameScope(fields));
- bodyBinder.depth = depth;
- return context.getExpander().expandDefinition(call, function,
-    syntax -> Coercions.requireType(bodyBinder.bindExpression(syntax.parseExpression()), function.resultType(), "the result"));
-}
+        refuseQuantifier(call);
+        Arguments arguments = new Arguments(function.name(), bindExpressions(call.getOperandList()))
+                .requireCount(function.parameters().size());
+        List<NameScope.Field> fields = new ArrayList<>();
+        for (Column parameter : function.parameters()) {
+            fields.add(new NameScope.Field(
+                    function.name(), parameter.name(), arguments.getConverted(fields.size(), parameter.type())));
+        }
+        ExpressionBinder bodyBinder = new ExpressionBinder(context, new NameScope(fields));
+        bodyBinder.depth = depth;
+        return context.getExpander()
+                .expandDefinition(
+                        call,
+                        function,
+                        syntax -> Coercions.requireType(
+                                bodyBinder.bindExpression(syntax.parseExpression()),
+                                function.resultType(),
+                                "the result"));
+    }
 
-private void refuseQuantifier(SqlCall call) {
- if (call.getFunctionQuantifier() != null) {
-   throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
- }
-}
+    private void refuseQuantifier(SqlCall call) {
+        if (call.getFunctionQuantifier() != null) {
+            throw context.createUnsupportedError(call, "DISTINCT and ALL apply only to aggregates; remove the keyword");
+        }
+    }
 
-private Expression bindOrdinaryCall(SqlCall call) {
- refuseQuantifier(call);
+    private Expression bindOrdinaryCall(SqlCall call) {
+        refuseQuantifier(call);
         if (SqlNodes.getFunctionName(call).equals("CARDINALITY") && call.operandCount() == 1) {
             return ArrayBinder.resolveLength(context, scope, call.operand(0));
         }

@@ -1,15 +1,15 @@
 package io.bullpen.sql.binder;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,17 +46,19 @@ record NameScope(List<Field> fields) {
     }
 
     /** As in Flink SQL, a repeated name gets the lowest numeric suffix that makes it unique. */
-SequencedMap<String, Expression> assignUniqueNames() {
- SequencedMap<String, Expression> expressions = new LinkedHashMap<>();
- for (Field field : fields) {
-   String name = field.name();
-   for (int suffix = 0; expressions.containsKey(name); suffix++) { name = field.name() + suffix; }
-   expressions.put(name, field.expression());
- }
- return expressions;
-}
+    SequencedMap<String, Expression> assignUniqueNames() {
+        SequencedMap<String, Expression> expressions = new LinkedHashMap<>();
+        for (Field field : fields) {
+            String name = field.name();
+            for (int suffix = 0; expressions.containsKey(name); suffix++) {
+                name = field.name() + suffix;
+            }
+            expressions.put(name, field.expression());
+        }
+        return expressions;
+    }
 
-/** Returns the fields that a column name, {@code *} or {@code table.*} matches. The field of a ROW is the column {@code row.field}. */
+    /** Returns the fields that a column name, {@code *} or {@code table.*} matches. The field of a ROW is the column {@code row.field}. */
     List<Field> findFields(SqlIdentifier identifier) {
         List<String> names = identifier.names;
         for (int qualifierLength = names.size() - 1; ; qualifierLength--) {

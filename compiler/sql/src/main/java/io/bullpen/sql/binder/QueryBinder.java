@@ -1,21 +1,19 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.table.Definition;
-import java.util.Map;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
@@ -40,15 +38,16 @@ final class QueryBinder {
         Relation relation = bindRelation(query, tables);
         if (relation.eventTime() == null) {
             throw context.createUnsupportedError(
-                    query,
-                    "a standing query must read a stream; name a table with a WATERMARK first in FROM");
+                    query, "a standing query must read a stream; name a table with a WATERMARK first in FROM");
         }
         return buildPlan(relation);
     }
 
-    LogicalPlan bindView(Collection<? extends Table> tables) { return buildPlan(bindRelation(syntax.parseQuery(), tables)); }
+    LogicalPlan bindView(Collection<? extends Table> tables) {
+        return buildPlan(bindRelation(syntax.parseQuery(), tables));
+    }
 
-BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
+    BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         SqlNode query = syntax.parseQuery();
         if (!(query instanceof SqlOrderBy ordered)) {
             LogicalPlan plan = buildPlan(bindRelation(query, tables));
@@ -77,15 +76,14 @@ BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         return relation;
     }
 
-    
     private LogicalPlan buildPlan(Relation relation) {
-        
+
         List<NamedExpression> expressions = new ArrayList<>();
         List<Column> columns = new ArrayList<>();
         relation.scope().assignUniqueNames().forEach((name, expression) -> {
- expressions.add(new NamedExpression(name, expression));
- columns.add(new Column(name, expression.type(), context.isNullable(expression)));
-});
+            expressions.add(new NamedExpression(name, expression));
+            columns.add(new Column(name, expression.type(), context.isNullable(expression)));
+        });
         return new LogicalPlan(
                 new LogicalNode.Project(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
     }

@@ -1,18 +1,12 @@
 package io.bullpen.sql.binder;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.bullpen.plan.table.Definition;
-import java.util.stream.IntStream;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
+import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
@@ -20,6 +14,12 @@ import io.bullpen.sql.Statement;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Binds queries and expressions to table definitions. */
 public final class QueryTranslator {
@@ -34,41 +34,73 @@ public final class QueryTranslator {
 
     /** Translates the SELECT of a standing query. */
     public static LogicalPlan translateQuery(SqlText query, Collection<? extends Table> tables) {
-        return translateQuery(query, tables, Map.of()); }
+        return translateQuery(query, tables, Map.of());
+    }
 
-/** Translates the SELECT of a standing query, which may use {@code definitions} by name. */
-public static LogicalPlan translateQuery(SqlText query, Collection<? extends Table> tables, Map<String, Definition> definitions) {
- return new QueryBinder(query, definitions, null).bindStandingQuery(tables); }
+    /** Translates the SELECT of a standing query, which may use {@code definitions} by name. */
+    public static LogicalPlan translateQuery(
+            SqlText query, Collection<? extends Table> tables, Map<String, Definition> definitions) {
+        return new QueryBinder(query, definitions, null).bindStandingQuery(tables);
+    }
 
     /** Translates a SELECT that runs once, which may read stored rows, call NOW() and have ORDER BY and LIMIT. */
     public static BoundedQuery translateSelect(
-            SqlText query, Collection<? extends Table> tables, Map<String, Definition> definitions, Instant statementTime) {
-        return new QueryBinder(query, definitions, statementTime).bindBoundedQuery(tables); }
+            SqlText query,
+            Collection<? extends Table> tables,
+            Map<String, Definition> definitions,
+            Instant statementTime) {
+        return new QueryBinder(query, definitions, statementTime).bindBoundedQuery(tables);
+    }
 
-/** Validates a view, and derives its columns. */
-public static Definition translateView(Statement.CreateView view, String owner, Collection<? extends Table> tables, Map<String, Definition> definitions) {
- LogicalPlan plan = new QueryBinder(view.query(), definitions, null).bindView(tables);
-List<Column> selected = plan.columns();
-List<String> names = view.columnNames().isEmpty() ? selected.stream().map(Column::name).toList() : view.columnNames();
- if (names.size() != selected.size()) {
-   throw new QueryException(SqlState.SYNTAX_ERROR, "view \"%s\" lists %d column names; list all %d".formatted(view.name(), names.size(), selected.size()));
- }
- List<Column> columns = IntStream.range(0, names.size()).mapToObj(index -> new Column(names.get(index), selected.get(index).type(), selected.get(index).nullable())).toList();
- SortedMap<String, Integer> columnCounts = new TreeMap<>();
-plan.getStreams().forEach(stream -> columnCounts.put(stream.name(), stream.listRecordColumns().size()));
-return new Definition.View(view.name(), owner, view.query().text(), columns, columnCounts);
-}
+    /** Validates a view, and derives its columns. */
+    public static Definition translateView(
+            Statement.CreateView view,
+            String owner,
+            Collection<? extends Table> tables,
+            Map<String, Definition> definitions) {
+        LogicalPlan plan = new QueryBinder(view.query(), definitions, null).bindView(tables);
+        List<Column> selected = plan.columns();
+        List<String> names = view.columnNames().isEmpty()
+                ? selected.stream().map(Column::name).toList()
+                : view.columnNames();
+        if (names.size() != selected.size()) {
+            throw new QueryException(
+                    SqlState.SYNTAX_ERROR,
+                    "view \"%s\" lists %d column names; list all %d"
+                            .formatted(view.name(), names.size(), selected.size()));
+        }
+        List<Column> columns = IntStream.range(0, names.size())
+                .mapToObj(index -> new Column(
+                        names.get(index),
+                        selected.get(index).type(),
+                        selected.get(index).nullable()))
+                .toList();
+        SortedMap<String, Integer> columnCounts = new TreeMap<>();
+        plan.getStreams()
+                .forEach(stream -> columnCounts.put(
+                        stream.name(), stream.listRecordColumns().size()));
+        return new Definition.View(view.name(), owner, view.query().text(), columns, columnCounts);
+    }
 
-/** Validates a function, and derives its type. */
-public static Definition translateFunction(Statement.CreateFunction function, String owner, Map<String, Definition> definitions) {
- if (!isUndefinedFunction(function.name())) {
-   throw new QueryException(SqlState.DUPLICATE_OBJECT, "\"%s\" already has a meaning in expressions; choose another name".formatted(function.name()));
- }
- SqlType declared = function.resultType();
- Expression body = new QueryBinder(function.body(), definitions, null).bindExpression(function.name(), function.parameters(),
-    value -> declared == null ? Coercions.requireStorable(value) : Coercions.requireType(value, declared, "the result"));
- return new Definition.SqlFunction(function.name(), owner, function.body().text(), function.parameters(), body.type());
-}
+    /** Validates a function, and derives its type. */
+    public static Definition translateFunction(
+            Statement.CreateFunction function, String owner, Map<String, Definition> definitions) {
+        if (!isUndefinedFunction(function.name())) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "\"%s\" already has a meaning in expressions; choose another name".formatted(function.name()));
+        }
+        SqlType declared = function.resultType();
+        Expression body = new QueryBinder(function.body(), definitions, null)
+                .bindExpression(
+                        function.name(),
+                        function.parameters(),
+                        value -> declared == null
+                                ? Coercions.requireStorable(value)
+                                : Coercions.requireType(value, declared, "the result"));
+        return new Definition.SqlFunction(
+                function.name(), owner, function.body().text(), function.parameters(), body.type());
+    }
 
     /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */
     public static Expression translateExpression(SqlText expression, String table, List<Column> columns, SqlType type) {
@@ -88,13 +120,16 @@ public static Definition translateFunction(Statement.CreateFunction function, St
                 : statement.pending().buildTable(List.of(), QueryTranslator::translateColumn);
     }
 
-/** Binds a call, which is the one test that covers keywords, aggregates and every kind of built-in function. */
-private static boolean isUndefinedFunction(String name) {
- try {
-   var _ = translateSelect(SqlText.of("SELECT " + name + "()"), List.of(), Map.of(), Instant.EPOCH);
-   return false;
- } catch (QueryException error) {
-   return Objects.equals(error.getMessage(), ScalarFunctions.createUndefinedError(name.toUpperCase(Locale.ROOT)).getMessage());
- }
-}
+    /** Binds a call, which is the one test that covers keywords, aggregates and every kind of built-in function. */
+    private static boolean isUndefinedFunction(String name) {
+        try {
+            var _ = translateSelect(SqlText.of("SELECT " + name + "()"), List.of(), Map.of(), Instant.EPOCH);
+            return false;
+        } catch (QueryException error) {
+            return Objects.equals(
+                    error.getMessage(),
+                    ScalarFunctions.createUndefinedError(name.toUpperCase(Locale.ROOT))
+                            .getMessage());
+        }
+    }
 }

@@ -1,18 +1,18 @@
 package io.bullpen.sql.binder;
 
-import java.util.ArrayList;
 import io.bullpen.data.Column;
-import io.bullpen.plan.table.Definition;
-import java.util.Map;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -40,9 +40,9 @@ final class RelationBinder {
     private final Collection<? extends Table> tables;
 
     /** Is {@link Definition.View#columnCounts} within a view, and otherwise empty. */
-private final Map<String, Integer> columnCounts;
+    private final Map<String, Integer> columnCounts;
 
-/** The innermost common table expression. Its binder holds the earlier ones. */
+    /** The innermost common table expression. Its binder holds the earlier ones. */
     private final @Nullable CommonTable commonTable;
 
     RelationBinder(BindingContext context, Collection<? extends Table> tables) {
@@ -50,10 +50,13 @@ private final Map<String, Integer> columnCounts;
     }
 
     private RelationBinder(
-            BindingContext context, Collection<? extends Table> tables, Map<String, Integer> columnCounts, @Nullable CommonTable commonTable) {
+            BindingContext context,
+            Collection<? extends Table> tables,
+            Map<String, Integer> columnCounts,
+            @Nullable CommonTable commonTable) {
         this.context = context;
         this.tables = tables;
-this.columnCounts = columnCounts;
+        this.columnCounts = columnCounts;
         this.commonTable = commonTable;
     }
 
@@ -134,8 +137,11 @@ this.columnCounts = columnCounts;
             return relation.withScope(renameFields(relation.scope(), item.name, columnNames));
         }
         Definition.View view = findView(name);
-if (view != null) { return context.getExpander().expandDefinition(name, view, syntax -> bindView(view, syntax.parseQuery(), depth)); }
-context.countScan(name);
+        if (view != null) {
+            return context.getExpander()
+                    .expandDefinition(name, view, syntax -> bindView(view, syntax.parseQuery(), depth));
+        }
+        context.countScan(name);
         return buildScan(
                 switch (resolveTable(name)) {
                     case StreamTable stream -> stream;
@@ -144,17 +150,22 @@ context.countScan(name);
     }
 
     private Relation bindView(Definition.View view, SqlNode query, int depth) {
- Relation relation = new RelationBinder(context, tables, view.columnCounts(), null).bindRelation(query, depth);
- Map<String, Expression> selected = relation.scope().assignUniqueNames();
- // Only the * of a standing query can come to select more.
- boolean hasDeclaredColumns = selected.size() == view.columns().size();
- List<NameScope.Field> fields = new ArrayList<>();
- selected.forEach((name, expression) -> fields.add(new NameScope.Field(view.name(), hasDeclaredColumns ? view.columns().get(fields.size()).name() : name, expression)));
- return relation.withScope(new NameScope(fields)); }
+        Relation relation = new RelationBinder(context, tables, view.columnCounts(), null).bindRelation(query, depth);
+        Map<String, Expression> selected = relation.scope().assignUniqueNames();
+        // Only the * of a standing query can come to select more.
+        boolean hasDeclaredColumns = selected.size() == view.columns().size();
+        List<NameScope.Field> fields = new ArrayList<>();
+        selected.forEach((name, expression) -> fields.add(new NameScope.Field(
+                view.name(),
+                hasDeclaredColumns ? view.columns().get(fields.size()).name() : name,
+                expression)));
+        return relation.withScope(new NameScope(fields));
+    }
 
-private Relation buildScan(StreamTable table) {
+    private Relation buildScan(StreamTable table) {
         List<Column> columns = table.listRecordColumns();
-NameScope scope = NameScope.declareColumns(context, table.name(), columns.subList(0, columnCounts.getOrDefault(table.name(), columns.size())));
+        NameScope scope = NameScope.declareColumns(
+                context, table.name(), columns.subList(0, columnCounts.getOrDefault(table.name(), columns.size())));
         Expression eventTime = table.timeColumnIndex() < 0
                 ? null
                 : context.declareColumn(table.columns().get(table.timeColumnIndex()));
@@ -177,7 +188,8 @@ NameScope scope = NameScope.declareColumns(context, table.name(), columns.subLis
                     "FOR SYSTEM_TIME AS OF must name the event time; " + input.describeEventTime());
         }
         if (!(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT) instanceof SqlIdentifier name
-                && findCommonTable(name) == null && findView(name) == null
+                && findCommonTable(name) == null
+                && findView(name) == null
                 && resolveTable(name) instanceof ReferenceTable table)) {
             if (right instanceof SqlSnapshot) {
                 throw context.createUnsupportedError(
@@ -236,13 +248,16 @@ NameScope scope = NameScope.declareColumns(context, table.name(), columns.subLis
     }
 
     /** In a SELECT that runs once, the table of a query's committed rows hides its definition, except from a view. */
-private Definition.@Nullable View findView(SqlIdentifier name) {
- DefinitionExpander expander = context.getExpander();
- return expander.findDefinition(name) instanceof Definition.View view
-   && (expander.isExpanding() || tables.stream().noneMatch(table -> SqlNodes.hasName(name, table.name()))) ? view : null;
-}
+    private Definition.@Nullable View findView(SqlIdentifier name) {
+        DefinitionExpander expander = context.getExpander();
+        return expander.findDefinition(name) instanceof Definition.View view
+                        && (expander.isExpanding()
+                                || tables.stream().noneMatch(table -> SqlNodes.hasName(name, table.name())))
+                ? view
+                : null;
+    }
 
-private Table resolveTable(SqlIdentifier name) {
+    private Table resolveTable(SqlIdentifier name) {
         for (Table table : tables) {
             if (SqlNodes.hasName(name, table.name())) {
                 return table;

@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import org.apache.calcite.sql.SqlIdentifier;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
@@ -23,9 +23,11 @@ final class SqlNodes {
     }
 
     /** Returns true if {@code identifier} is {@code name}, with or without the only schema. */
-static boolean hasName(SqlIdentifier identifier, String name) { return identifier.names.equals(List.of(name)) || identifier.names.equals(List.of("public", name)); }
+    static boolean hasName(SqlIdentifier identifier, String name) {
+        return identifier.names.equals(List.of(name)) || identifier.names.equals(List.of("public", name));
+    }
 
-/** Returns the first operand of {@code node} if it is a call of one of {@code kinds}, and otherwise the node. */
+    /** Returns the first operand of {@code node} if it is a call of one of {@code kinds}, and otherwise the node. */
     static SqlNode unwrapCall(SqlNode node, SqlKind... kinds) {
         return List.of(kinds).contains(node.getKind()) ? ((SqlCall) node).operand(0) : node;
     }

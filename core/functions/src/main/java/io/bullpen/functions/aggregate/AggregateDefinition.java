@@ -1,11 +1,11 @@
 package io.bullpen.functions.aggregate;
 
-import java.util.function.DoubleFunction;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.functions.Parameter;
 import java.util.List;
 import java.util.Set;
+import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -42,9 +42,10 @@ public record AggregateDefinition(
     @FunctionalInterface
     public interface ResultFunction<S> {
         /** Stores a value, NULL or an error in {@code row}. */
-void writeResult(S state, Vector target, int row); }
+        void writeResult(S state, Vector target, int row);
+    }
 
-static Builder defineAggregate(String... names) {
+    static Builder defineAggregate(String... names) {
         return new Builder(List.of(names));
     }
 
@@ -80,9 +81,10 @@ static Builder defineAggregate(String... names) {
             return buildWithConstant(stateFactory, _ -> resultFunction);
         }
 
-        <S extends AggregateState> AggregateDefinition buildWithConstant(Function<StateContext, S> stateFactory, DoubleFunction<ResultFunction<S>> resultFactory) {
-            return new AggregateDefinition(
-                    names, parameters, typeRule, traits, stateFactory, constant -> (ResultFunction<AggregateState>) resultFactory.apply(constant));
+        <S extends AggregateState> AggregateDefinition buildWithConstant(
+                Function<StateContext, S> stateFactory, DoubleFunction<ResultFunction<S>> resultFactory) {
+            return new AggregateDefinition(names, parameters, typeRule, traits, stateFactory, constant ->
+                    (ResultFunction<AggregateState>) resultFactory.apply(constant));
         }
     }
 }

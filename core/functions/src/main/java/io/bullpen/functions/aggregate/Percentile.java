@@ -13,7 +13,9 @@ final class Percentile {
 
     private final long billionths;
 
-Percentile(double fraction) { billionths = Math.round(fraction * BILLION); }
+    Percentile(double fraction) {
+        billionths = Math.round(fraction * BILLION);
+    }
 
     /** Stores the least value that at least the fraction of the values do not exceed. A negative fraction reverses the order. */
     void writeDiscrete(SortedValues values, Vector target, int row) {
@@ -21,8 +23,7 @@ Percentile(double fraction) { billionths = Math.round(fraction * BILLION); }
             target.setMark(row, Vector.NULL);
             return;
         }
-        long laterCount =
-                Math.min(multiplyCount(values.size(), BILLION - Math.abs(billionths)), values.size() - 1);
+        long laterCount = Math.min(multiplyCount(values.size(), BILLION - Math.abs(billionths)), values.size() - 1);
         int node = values.findNode(billionths < 0 ? laterCount : values.size() - 1 - laterCount);
         target.setWide(row, values.getHighWord(node), values.getLowWord(node));
     }
@@ -66,8 +67,6 @@ Percentile(double fraction) { billionths = Math.round(fraction * BILLION); }
                     row);
         }
     }
-
-    
 
     /** Returns {@code count * billionths / 10^9}, rounded down, without overflow. */
     private static long multiplyCount(long count, long billionths) {

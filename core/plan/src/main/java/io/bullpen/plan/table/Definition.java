@@ -1,13 +1,14 @@
 package io.bullpen.plan.table;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import io.bullpen.data.Column;
-import java.util.function.Function;
-import java.util.List;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Stored;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /** Named SQL text, which the binder expands wherever a query uses the name. A plan has no trace of it. */
 public sealed interface Definition {
     String name();
@@ -29,8 +30,11 @@ public sealed interface Definition {
             @Stored("columns") List<Column> columns,
             @Stored("columnCounts") SortedMap<String, Integer> columnCounts)
             implements Definition {
-/** Describes a standing query, whose SQL sees all columns. */
-public View(String name, String owner, String sql, List<Column> columns) { this(name, owner, sql, columns, new TreeMap<>()); } }
+        /** Describes a standing query, whose SQL sees all columns. */
+        public View(String name, String owner, String sql, List<Column> columns) {
+            this(name, owner, sql, columns, new TreeMap<>());
+        }
+    }
 
     /** A scalar expression over {@code parameters}. */
     @Stored("SqlFunction")
@@ -42,7 +46,9 @@ public View(String name, String owner, String sql, List<Column> columns) { this(
             @Stored("resultType") SqlType resultType)
             implements Definition {
         public String formatParameters(Function<SqlType, String> typeFormatter) {
-            return parameters.stream().map(parameter -> parameter.name() + " " + typeFormatter.apply(parameter.type())).collect(Collectors.joining(", "));
+            return parameters.stream()
+                    .map(parameter -> parameter.name() + " " + typeFormatter.apply(parameter.type()))
+                    .collect(Collectors.joining(", "));
         }
     }
 }

@@ -92,13 +92,17 @@ public final class CatalogEditor {
         });
     }
 
-    public CompletableFuture<Catalog> createDefinition(Statement.CreateDefinition statement, SessionUser user, Consumer<String> notices) {
- return enqueueStatement(notices, context -> new DefinitionChanges(context, user).createDefinition(statement)); }
+    public CompletableFuture<Catalog> createDefinition(
+            Statement.CreateDefinition statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new DefinitionChanges(context, user).createDefinition(statement));
+    }
 
-public CompletableFuture<Catalog> dropDefinition(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
- return enqueueStatement(notices, context -> new DefinitionChanges(context, user).dropDefinition(statement)); }
+    public CompletableFuture<Catalog> dropDefinition(
+            Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(notices, context -> new DefinitionChanges(context, user).dropDefinition(statement));
+    }
 
-public CompletableFuture<Catalog> createUser(
+    public CompletableFuture<Catalog> createUser(
             Statement.CreateUser statement, SessionUser user, Consumer<String> notices) {
         return enqueueStatement(notices, context -> new UserChanges(context, user).createUser(statement));
     }

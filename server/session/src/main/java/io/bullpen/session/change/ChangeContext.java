@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -65,7 +64,8 @@ record ChangeContext(
     CompletableFuture<Catalog> recordAtCut(ClusterControl.Hold hold, ClusterControl.Update update) {
         return control.updateCatalog(hold, (latest, earliestCutNanos) -> {
             if (latest.nextId() != catalog.nextId()
-                    || !latest.definitions().equals(catalog.definitions()) || !latest.references().equals(catalog.references())
+                    || !latest.definitions().equals(catalog.definitions())
+                    || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();

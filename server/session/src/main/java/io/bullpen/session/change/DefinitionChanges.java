@@ -2,17 +2,18 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.session.lookup.CatalogLookup;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.Definition;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.bullpen.data.QueryException;
-import io.bullpen.sql.binder.QueryTranslator;
-import io.bullpen.data.SqlState;
-import io.bullpen.sql.Statement;
+import java.util.concurrent.CompletableFuture;
+
 /** {@code CREATE} and {@code DROP} of views and functions, as executed by {@code actor}. */
 record DefinitionChanges(ChangeContext context, SessionUser actor) {
     /** Every node holds the whole catalog in memory. */
@@ -33,7 +34,8 @@ record DefinitionChanges(ChangeContext context, SessionUser actor) {
         String owner = existing.map(Definition::owner).orElse(actor.name());
         Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
         Definition definition = switch (statement) {
-            case Statement.CreateView view -> QueryTranslator.translateView(view, owner, CatalogLookup.listTables(catalog), definitions);
+            case Statement.CreateView view ->
+                QueryTranslator.translateView(view, owner, CatalogLookup.listTables(catalog), definitions);
             case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, owner, definitions);
         };
         if (existing.isPresent()) {
@@ -46,7 +48,9 @@ record DefinitionChanges(ChangeContext context, SessionUser actor) {
 
     CompletableFuture<Catalog> dropDefinition(Statement.Drop statement) {
         Catalog catalog = context.catalog();
-        if (statement.ifExists() && CatalogLookup.findDefinition(catalog, statement.kind(), statement.name()).isEmpty()) {
+        if (statement.ifExists()
+                && CatalogLookup.findDefinition(catalog, statement.kind(), statement.name())
+                        .isEmpty()) {
             return context.skipDrop(statement);
         }
         checkOwner(CatalogLookup.requireDefinition(catalog, statement.kind(), statement.name()));
@@ -55,13 +59,22 @@ record DefinitionChanges(ChangeContext context, SessionUser actor) {
     }
 
     private void checkOwner(Definition definition) {
-        actor.checkOwner(context.catalog(), Statement.ObjectKind.of(definition).formatName(definition.name()), definition.owner());
+        actor.checkOwner(
+                context.catalog(),
+                Statement.ObjectKind.of(definition).formatName(definition.name()),
+                definition.owner());
     }
 
     private static void checkCapacity(Collection<Definition> definitions) {
-        if (definitions.size() > MAX_DEFINITION_COUNT || definitions.stream().mapToLong(definition -> definition.sql().length()).sum() > MAX_TOTAL_LENGTH) {
-            throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the catalog holds at most %d views and functions with %d characters in all; drop unused ones".formatted(MAX_DEFINITION_COUNT, MAX_TOTAL_LENGTH));
+        if (definitions.size() > MAX_DEFINITION_COUNT
+                || definitions.stream()
+                                .mapToLong(definition -> definition.sql().length())
+                                .sum()
+                        > MAX_TOTAL_LENGTH) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the catalog holds at most %d views and functions with %d characters in all; drop unused ones"
+                            .formatted(MAX_DEFINITION_COUNT, MAX_TOTAL_LENGTH));
         }
     }
 }

@@ -1,23 +1,24 @@
 package io.bullpen.session.change;
 
-import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.session.lookup.CatalogLookup;
-import java.util.Collections;
-import io.bullpen.plan.table.Definition;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.List;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import io.bullpen.data.QueryException;
-import io.bullpen.sql.binder.QueryTranslator;
-import io.bullpen.sql.SqlScript;
-import io.bullpen.data.SqlState;
-import io.bullpen.sql.SqlText;
-import io.bullpen.plan.table.Table;
+
 /**
  * Refuses a change that would alter the plan of another query, or the columns of a view, or make one of them or a
  * function invalid. It binds them with and without the change, so the catalog needs no record of dependencies.
@@ -37,9 +38,16 @@ final class Dependents {
             String sql = switch (definition) {
                 case Definition.View _ -> "SELECT * FROM " + name;
                 case Definition.SqlFunction function ->
-                    "SELECT %s(%s)".formatted(name, String.join(", ", Collections.nCopies(function.parameters().size(), "NULL")));
+                    "SELECT %s(%s)"
+                            .formatted(
+                                    name,
+                                    String.join(
+                                            ", ",
+                                            Collections.nCopies(
+                                                    function.parameters().size(), "NULL")));
             };
-            return QueryTranslator.translateSelect(SqlText.of(sql), tables, definitions, Instant.EPOCH).plan();
+            return QueryTranslator.translateSelect(SqlText.of(sql), tables, definitions, Instant.EPOCH)
+                    .plan();
         }
 
         Optional<LogicalPlan> tryBindUse(Definition definition) {
@@ -60,7 +68,7 @@ final class Dependents {
     static void checkDrop(Catalog catalog, String name) {
         Dependents dependents = new Dependents(catalog);
         dependents.after.definitions().remove(name);
-dependents.after.tables().removeIf(table -> table.name().equals(name));
+        dependents.after.tables().removeIf(table -> table.name().equals(name));
         dependents.checkDependents(name);
     }
 
@@ -88,12 +96,15 @@ dependents.after.tables().removeIf(table -> table.name().equals(name));
     /** Passes if {@code dependent} is invalid already, as when an added column has made one of its names ambiguous. */
     private void checkDependent(Definition dependent, String changedName) {
         boolean isQuery = !catalog.definitions().containsKey(dependent.name());
-        Function<LogicalPlan, Object> invariant = plan -> isQuery ? plan : dependent instanceof Definition.View ? plan.columns() : dependent;
+        Function<LogicalPlan, Object> invariant =
+                plan -> isQuery ? plan : dependent instanceof Definition.View ? plan.columns() : dependent;
         Optional<Object> expected = before.tryBindUse(dependent).map(invariant);
         if (expected.isPresent() && !expected.equals(after.tryBindUse(dependent).map(invariant))) {
-            
-            throw new QueryException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                    "%s depends on \"%s\" as it is now; drop or replace \"%s\" first".formatted(CatalogLookup.formatName(catalog, dependent), changedName, dependent.name()));
+
+            throw new QueryException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "%s depends on \"%s\" as it is now; drop or replace \"%s\" first"
+                            .formatted(CatalogLookup.formatName(catalog, dependent), changedName, dependent.name()));
         }
     }
 }

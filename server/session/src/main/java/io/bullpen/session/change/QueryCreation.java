@@ -1,18 +1,15 @@
 package io.bullpen.session.change;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.lookup.PlanningContexts;
-import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
 import io.bullpen.session.source.StreamTail;
@@ -77,8 +74,12 @@ final class QueryCreation {
                 .thenApply(_ -> versions.size());
     }
 
-    private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) { LogicalPlan plan = translateQuery(statement.query());
-Dependents.checkReplacement(context.catalog(), new Definition.View(statement.name(), existing.owner(), statement.query().text(), plan.columns()));
+    private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
+        LogicalPlan plan = translateQuery(statement.query());
+        Dependents.checkReplacement(
+                context.catalog(),
+                new Definition.View(
+                        statement.name(), existing.owner(), statement.query().text(), plan.columns()));
         return preparePlanning(plan)
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
@@ -145,7 +146,10 @@ Dependents.checkReplacement(context.catalog(), new Definition.View(statement.nam
     }
 
     private LogicalPlan translateQuery(SqlText query) {
-        return QueryTranslator.translateQuery(query, CatalogLookup.listTables(context.catalog()), CatalogLookup.collectDefinitions(context.catalog()));
+        return QueryTranslator.translateQuery(
+                query,
+                CatalogLookup.listTables(context.catalog()),
+                CatalogLookup.collectDefinitions(context.catalog()));
     }
 
     private CompletableFuture<Catalog> startQueries() {

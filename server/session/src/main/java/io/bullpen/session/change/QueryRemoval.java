@@ -26,7 +26,8 @@ final class QueryRemoval {
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
         Dependents.checkDrop(catalog, statement.name());
-if (statement.purge()) { ChosenTopics.refusePurge(dropped);
+        if (statement.purge()) {
+            ChosenTopics.refusePurge(dropped);
             return endQuery(context, statement, dropped);
         }
         return new FailedOutput(context, dropped)

@@ -1,7 +1,6 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -63,11 +62,14 @@ public record SessionUser(String name, boolean authenticated, Set<String> verifi
     /** Passes if {@code query} does not exist. */
     void checkOwner(Catalog catalog, String query) {
         CatalogLookup.findQuery(catalog, query)
-                .ifPresent(entry -> checkOwner(catalog, Statement.ObjectKind.QUERY.formatName(query), entry.owner())); }
+                .ifPresent(entry -> checkOwner(catalog, Statement.ObjectKind.QUERY.formatName(query), entry.owner()));
+    }
 
-void checkOwner(Catalog catalog, String description, String owner) {
- if (!owner.equals(name)) { checkAdministrator(catalog, "change %s of user \"%s\"".formatted(description, owner)); }
-}
+    void checkOwner(Catalog catalog, String description, String owner) {
+        if (!owner.equals(name)) {
+            checkAdministrator(catalog, "change %s of user \"%s\"".formatted(description, owner));
+        }
+    }
 
     void checkDrop(Catalog catalog, Statement.Drop statement) {
         checkOwner(catalog, statement.name());

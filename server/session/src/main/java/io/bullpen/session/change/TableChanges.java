@@ -1,6 +1,5 @@
 package io.bullpen.session.change;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
@@ -12,6 +11,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.formats.RecordFormat;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -77,17 +77,20 @@ final class TableChanges {
             return context.skipDrop(statement);
         }
         checkNoReaders(CatalogLookup.requireTable(catalog, name).name());
-Dependents.checkDrop(catalog, name);
+        Dependents.checkDrop(catalog, name);
         return Dataflows.removeDataflows(context, catalog.listDataflows(name))
                 .thenCompose(_ -> context.recordChanges(List.of(new CatalogChange.RemoveTable(name))));
     }
 
     /** All objects but users share one namespace, because {@code DESCRIBE} takes any. */
-static void checkNameIsFree(Catalog catalog, String name) {
- Definition definition = catalog.definitions().get(name);
- if (definition != null) {
-   throw new QueryException(SqlState.DUPLICATE_OBJECT, Statement.ObjectKind.of(definition).formatName(name) + " already exists; drop or replace it, or choose another name");
- }
+    static void checkNameIsFree(Catalog catalog, String name) {
+        Definition definition = catalog.definitions().get(name);
+        if (definition != null) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_OBJECT,
+                    Statement.ObjectKind.of(definition).formatName(name)
+                            + " already exists; drop or replace it, or choose another name");
+        }
         if (CatalogLookup.findTable(catalog, name).isPresent()) {
             throw new QueryException(
                     SqlState.DUPLICATE_TABLE,

@@ -1,12 +1,11 @@
 package io.bullpen.session.change;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.ScramVerifier;
 import io.bullpen.session.lookup.CatalogLookup;
@@ -52,16 +51,19 @@ record UserChanges(ChangeContext context, SessionUser actor) {
     }
 
     /** A later user with the same name would otherwise inherit the objects. */
-private void checkOwnsNothing(UserEntry user) {
- for (Definition definition : CatalogLookup.collectDefinitions(context.catalog()).values()) {
-   if (definition.owner().equals(user.name())) {
-     throw new QueryException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "user \"%s\" owns %s; drop the user's objects first, or change the password instead"
-        .formatted(user.name(), CatalogLookup.formatName(context.catalog(), definition)));
-   }
- }
-}
+    private void checkOwnsNothing(UserEntry user) {
+        for (Definition definition :
+                CatalogLookup.collectDefinitions(context.catalog()).values()) {
+            if (definition.owner().equals(user.name())) {
+                throw new QueryException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "user \"%s\" owns %s; drop the user's objects first, or change the password instead"
+                                .formatted(user.name(), CatalogLookup.formatName(context.catalog(), definition)));
+            }
+        }
+    }
 
-private CompletableFuture<Catalog> recordUser(UserEntry user) {
+    private CompletableFuture<Catalog> recordUser(UserEntry user) {
         if (!actor.authenticated()) {
             context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
         }

@@ -1,9 +1,5 @@
 package io.bullpen.session.lookup;
 
-import io.bullpen.plan.table.Definition;
-import java.util.Map;
-import io.bullpen.sql.Statement;
-import java.util.TreeMap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -15,13 +11,17 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
+import io.bullpen.sql.Statement;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Resolves the names in statements. A {@code require} method throws the error for the user if it finds nothing. */
@@ -69,31 +69,41 @@ public final class CatalogLookup {
     }
 
     /** Returns the views and functions by name, and each query as a view. The caller owns the map. */
-public static Map<String, Definition> collectDefinitions(Catalog catalog) {
- Map<String, Definition> definitions = new TreeMap<>(catalog.definitions());
- for (QueryEntry entry : listCurrentQueries(catalog)) {
-   definitions.put(entry.query().name(), new Definition.View(entry.query().name(), entry.owner(), entry.sql(), entry.query().plan().columns()));
- }
- listTables(catalog).forEach(table -> definitions.remove(table.name()));
- return definitions;
-}
+    public static Map<String, Definition> collectDefinitions(Catalog catalog) {
+        Map<String, Definition> definitions = new TreeMap<>(catalog.definitions());
+        for (QueryEntry entry : listCurrentQueries(catalog)) {
+            definitions.put(
+                    entry.query().name(),
+                    new Definition.View(
+                            entry.query().name(),
+                            entry.owner(),
+                            entry.sql(),
+                            entry.query().plan().columns()));
+        }
+        listTables(catalog).forEach(table -> definitions.remove(table.name()));
+        return definitions;
+    }
 
-/** Formats the kind and the name of one of {@link #collectDefinitions}. */
-public static String formatName(Catalog catalog, Definition definition) {
- boolean isQuery = !catalog.definitions().containsKey(definition.name());
- return (isQuery ? Statement.ObjectKind.QUERY : Statement.ObjectKind.of(definition)).formatName(definition.name());
-}
+    /** Formats the kind and the name of one of {@link #collectDefinitions}. */
+    public static String formatName(Catalog catalog, Definition definition) {
+        boolean isQuery = !catalog.definitions().containsKey(definition.name());
+        return (isQuery ? Statement.ObjectKind.QUERY : Statement.ObjectKind.of(definition))
+                .formatName(definition.name());
+    }
 
-public static Optional<Definition> findDefinition(Catalog catalog, Statement.ObjectKind kind, String name) {
- return Optional.ofNullable(catalog.definitions().get(name)).filter(definition -> Statement.ObjectKind.of(definition) == kind);
-}
+    public static Optional<Definition> findDefinition(Catalog catalog, Statement.ObjectKind kind, String name) {
+        return Optional.ofNullable(catalog.definitions().get(name))
+                .filter(definition -> Statement.ObjectKind.of(definition) == kind);
+    }
 
-public static Definition requireDefinition(Catalog catalog, Statement.ObjectKind kind, String name) {
- return findDefinition(catalog, kind, name).orElseThrow(() -> new QueryException(
-   kind == Statement.ObjectKind.VIEW ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_FUNCTION, "%s does not exist; see SHOW %sS".formatted(kind.formatName(name), kind)));
-}
+    public static Definition requireDefinition(Catalog catalog, Statement.ObjectKind kind, String name) {
+        return findDefinition(catalog, kind, name)
+                .orElseThrow(() -> new QueryException(
+                        kind == Statement.ObjectKind.VIEW ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_FUNCTION,
+                        "%s does not exist; see SHOW %sS".formatted(kind.formatName(name), kind)));
+    }
 
-/** Returns the queries that are neither dropped nor replaced. */
+    /** Returns the queries that are neither dropped nor replaced. */
     public static List<QueryEntry> listCurrentQueries(Catalog catalog) {
         return catalog.queries().values().stream().filter(QueryEntry::isCurrent).toList();
     }

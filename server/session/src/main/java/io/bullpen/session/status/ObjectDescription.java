@@ -1,6 +1,5 @@
 package io.bullpen.session.status;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
@@ -15,6 +14,7 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
@@ -48,11 +48,11 @@ public final class ObjectDescription {
         ObjectDescription description = new ObjectDescription(catalog);
         String name = statement.name();
         Definition definition = catalog.definitions().get(name);
-if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Statement.ObjectKind.FUNCTION) {
-  description.addDefinition(CatalogLookup.requireDefinition(catalog, statement.kind(), name));
-} else if (statement.kind() == null && definition != null) {
-  description.addDefinition(definition);
-} else if (statement.kind() == Statement.ObjectKind.QUERY
+        if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Statement.ObjectKind.FUNCTION) {
+            description.addDefinition(CatalogLookup.requireDefinition(catalog, statement.kind(), name));
+        } else if (statement.kind() == null && definition != null) {
+            description.addDefinition(definition);
+        } else if (statement.kind() == Statement.ObjectKind.QUERY
                 || (statement.kind() == null
                         && CatalogLookup.findQuery(catalog, name).isPresent())) {
             description.addQuery(CatalogLookup.requireQuery(catalog, name));
@@ -123,18 +123,20 @@ if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Stateme
     }
 
     private void addDefinition(Definition definition) {
- switch (definition) {
-  case Definition.View view -> addColumns(view.columns());
-  case Definition.SqlFunction function -> {
-    function.parameters().forEach(parameter -> rows.add(new Row("parameter", parameter.name(), parameter.type().toString())));
-    addProperty("returns", function.resultType());
-  }
- }
- addProperty("owner", definition.owner());
- addProperty("sql", definition.sql());
-}
+        switch (definition) {
+            case Definition.View view -> addColumns(view.columns());
+            case Definition.SqlFunction function -> {
+                function.parameters()
+                        .forEach(parameter -> rows.add(new Row(
+                                "parameter", parameter.name(), parameter.type().toString())));
+                addProperty("returns", function.resultType());
+            }
+        }
+        addProperty("owner", definition.owner());
+        addProperty("sql", definition.sql());
+    }
 
-private void addQuery(QueryEntry entry) {
+    private void addQuery(QueryEntry entry) {
         StandingQuery query = entry.query();
         addColumns(query.plan().columns());
         addOptions(entry.options());

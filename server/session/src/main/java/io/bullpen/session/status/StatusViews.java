@@ -1,17 +1,17 @@
 package io.bullpen.session.status;
 
-import io.bullpen.plan.table.Definition;
-import io.bullpen.data.SqlType;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.ClusterStatus.WorkerStatus;
+import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.CheckpointStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.Planner;
@@ -38,8 +38,8 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
             case "tables" -> Optional.of(listTables());
             case "queries" -> Optional.of(listQueries());
             case "views" -> Optional.of(listViews());
-case "functions" -> Optional.of(listFunctions());
-case "workers" -> Optional.of(listWorkers());
+            case "functions" -> Optional.of(listFunctions());
+            case "workers" -> Optional.of(listWorkers());
             case "watermarks" -> Optional.of(listWatermarks());
             case "users" -> Optional.of(listUsers());
             case "tasks" -> Optional.of(listTasks());
@@ -48,14 +48,24 @@ case "workers" -> Optional.of(listWorkers());
     }
 
     private ResultTable listViews() {
- return new ResultTableBuilder<>(catalog.listDefinitions(Definition.View.class)).addText("name", Definition::name).addText("owner", Definition::owner).addText("sql", Definition::sql).build(); }
+        return new ResultTableBuilder<>(catalog.listDefinitions(Definition.View.class))
+                .addText("name", Definition::name)
+                .addText("owner", Definition::owner)
+                .addText("sql", Definition::sql)
+                .build();
+    }
 
-private ResultTable listFunctions() {
- return new ResultTableBuilder<>(catalog.listDefinitions(Definition.SqlFunction.class)).addText("name", Definition::name)
-  .addText("parameters", function -> function.formatParameters(SqlType::toString)).addText("returns", function -> function.resultType().toString())
-  .addText("owner", Definition::owner).addText("sql", Definition::sql).build(); }
+    private ResultTable listFunctions() {
+        return new ResultTableBuilder<>(catalog.listDefinitions(Definition.SqlFunction.class))
+                .addText("name", Definition::name)
+                .addText("parameters", function -> function.formatParameters(SqlType::toString))
+                .addText("returns", function -> function.resultType().toString())
+                .addText("owner", Definition::owner)
+                .addText("sql", Definition::sql)
+                .build();
+    }
 
-private ResultTable listUsers() {
+    private ResultTable listUsers() {
         UserEntry builtIn = new UserEntry(Credentials.ADMINISTRATOR, "", true);
         return new ResultTableBuilder<>(Stream.concat(Stream.of(builtIn), catalog.users().values().stream())
                         .toList())

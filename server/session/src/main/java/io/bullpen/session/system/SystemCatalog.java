@@ -1,10 +1,10 @@
 package io.bullpen.session.system;
 
-import io.bullpen.plan.table.Definition;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.lexer.Token;

@@ -1,11 +1,9 @@
 package io.bullpen.session.system;
 
-import java.util.Collection;
-import io.bullpen.plan.table.Definition;
-import io.bullpen.data.SqlType;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
@@ -14,6 +12,7 @@ import io.bullpen.session.value.WireType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class SystemRows {
             defineTable("pg_index", SystemRows::listIndexes),
             defineTable("pg_namespace", _ -> listNamespaces()),
             defineTable("pg_proc", SystemRows::listFunctions),
-defineTable("pg_roles", SystemRows::listRoles),
+            defineTable("pg_roles", SystemRows::listRoles),
             defineTable("pg_settings", SystemRows::listSettings),
             defineTable("pg_type", _ -> listTypes()),
             defineTable("pg_views", SystemRows::listViews));
@@ -61,7 +60,8 @@ defineTable("pg_roles", SystemRows::listRoles),
 
     SystemRows(SessionContext context) {
         this.context = context;
-        Collection<Definition> definitions = CatalogLookup.collectDefinitions(context.catalog()).values();
+        Collection<Definition> definitions =
+                CatalogLookup.collectDefinitions(context.catalog()).values();
         Set<String> roles = new TreeSet<>(context.catalog().users().keySet());
         roles.add(context.user());
         definitions.forEach(definition -> roles.add(definition.owner()));
@@ -71,16 +71,22 @@ defineTable("pg_roles", SystemRows::listRoles),
             relations.put(table.name(), new Relation(table.name(), "r", 0, columns));
         }
         Set<String> names = new TreeSet<>(relations.keySet());
-for (Definition definition : definitions) {
- names.add(definition.name());
- if (definition instanceof Definition.View view) {
-   relations.put(view.name(), new Relation(view.name(), "v", roleOids.getOrDefault(view.owner(), 0), view.columns()));
-   views.add(view);
- }
-}
-objectOids = assignOids(names); }
+        for (Definition definition : definitions) {
+            names.add(definition.name());
+            if (definition instanceof Definition.View view) {
+                relations.put(
+                        view.name(),
+                        new Relation(view.name(), "v", roleOids.getOrDefault(view.owner(), 0), view.columns()));
+                views.add(view);
+            }
+        }
+        objectOids = assignOids(names);
+    }
 
-private static Map.Entry<String, Function<SystemRows, Stream<List<?>>>> defineTable(String name, Function<SystemRows, Stream<List<?>>> rows) { return Map.entry(name, rows); }
+    private static Map.Entry<String, Function<SystemRows, Stream<List<?>>>> defineTable(
+            String name, Function<SystemRows, Stream<List<?>>> rows) {
+        return Map.entry(name, rows);
+    }
 
     static boolean hasRows(String table) {
         return TABLES.containsKey(table);
@@ -133,15 +139,27 @@ private static Map.Entry<String, Function<SystemRows, Stream<List<?>>>> defineTa
     }
 
     private Stream<List<?>> listViews() {
-        return views.stream().map(view -> List.of("public", view.name(), view.owner(), view.sql())); }
+        return views.stream().map(view -> List.of("public", view.name(), view.owner(), view.sql()));
+    }
 
-private Stream<List<?>> listFunctions() {
- return context.catalog().listDefinitions(Definition.SqlFunction.class).stream().map(function -> List.of(
-   getOid(function.name()), function.name(), PUBLIC_OID, roleOids.getOrDefault(function.owner(), 0), function.parameters().size(),
-   WireType.ofColumn(function.resultType()).getOid(), function.sql(), function.formatParameters(SystemRows::formatType), formatType(function.resultType())));
-}
+    private Stream<List<?>> listFunctions() {
+        return context.catalog().listDefinitions(Definition.SqlFunction.class).stream()
+                .map(function -> List.of(
+                        getOid(function.name()),
+                        function.name(),
+                        PUBLIC_OID,
+                        roleOids.getOrDefault(function.owner(), 0),
+                        function.parameters().size(),
+                        WireType.ofColumn(function.resultType()).getOid(),
+                        function.sql(),
+                        function.formatParameters(SystemRows::formatType),
+                        formatType(function.resultType())));
+    }
 
-private static String formatType(SqlType type) { return String.valueOf(JavaFunctions.formatType(WireType.ofColumn(type).getOid(), WireType.getTypeModifier(type))); }
+    private static String formatType(SqlType type) {
+        return String.valueOf(
+                JavaFunctions.formatType(WireType.ofColumn(type).getOid(), WireType.getTypeModifier(type)));
+    }
 
     private Stream<List<?>> listClasses() {
         return relations.values().stream()

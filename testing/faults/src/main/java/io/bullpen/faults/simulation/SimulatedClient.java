@@ -64,8 +64,8 @@ final class SimulatedClient {
 
     /** Only odd seeds draw these, so the even seeds that tests name keep their scenarios when the list grows. */
     private static final List<String> FURTHER_QUERIES = List.of(
-"SELECT name, SUM(twice(amount)) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM small_amounts AS events",
-"SELECT * FROM permanent AS events",
+            "SELECT name, SUM(twice(amount)) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM small_amounts AS events",
+            "SELECT * FROM permanent AS events",
             "SELECT name, MEDIAN(amount) OVER w AS m, ARG_MAX(event_time, amount) OVER w AS a, CORR(amount, SECOND(event_time)) OVER w AS c,"
                     + " LAG(NULLIF(amount, 3), 1 + 1) IGNORE NULLS OVER w AS l, RANK() OVER w AS r FROM events WINDOW w AS (PARTITION BY name ORDER BY event_time ROWS 9 PRECEDING) QUALIFY m > 2",
             "SELECT name, window_end, MEDIAN(amount) AS m, ARG_MIN(REGEXP_EXTRACT(name, '[0-9]+'), amount) AS a, REGR_SLOPE(amount, SECOND(event_time)) AS s FROM "
@@ -134,11 +134,13 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
-if (queries.containsAll(FURTHER_QUERIES)) {
- simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
- simulator.awaitResult(cluster.executeStatement("CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
-}
-        simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawQuery().replace("FROM permanent", "FROM events"), drawStart())));
+        if (queries.containsAll(FURTHER_QUERIES)) {
+            simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
+            simulator.awaitResult(cluster.executeStatement(
+                    "CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
+        }
+        simulator.awaitResult(cluster.executeStatement(
+                drawCreation("permanent", drawQuery().replace("FROM permanent", "FROM events"), drawStart())));
     }
 
     /** The reference reads expired records too, so no query may start after they are gone. */

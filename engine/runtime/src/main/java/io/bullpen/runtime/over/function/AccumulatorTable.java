@@ -23,7 +23,7 @@ public final class AccumulatorTable extends FrameFunction {
     private final boolean unbounded;
     private final Supplier<AggregateState> factory;
     private final AggregateDefinition.ResultFunction<AggregateState> resultFunction;
-    
+
     private final List<ArgumentValues> arguments;
     private final Supplier<Vector> resultBuffer;
     private @Nullable AggregateState[] accumulators = {};
