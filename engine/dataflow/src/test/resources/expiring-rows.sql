@@ -10,3 +10,5 @@ CREATE QUERY sessions AS SELECT k, window_start, window_end, MAX(venue) AS a, FI
   GROUP BY k, window_start, window_end;
 CREATE QUERY session_frames AS SELECT trade_id, SUM(price) OVER w AS a FROM trades
   WINDOW w AS (PARTITION BY trade_id / 2, SESSION(trade_time, INTERVAL '1' SECOND) ORDER BY trade_time ROWS UNBOUNDED PRECEDING);
+CREATE QUERY filled AS SELECT trade_id / 2, window_end, COUNT(*) AS a, LOCF(MAX(venue || trade_id)) AS b, LOCF(1 / MIN(quantity)) AS c
+  FROM TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND, GAP_FILL => INTERVAL '2' SECOND) GROUP BY 1, 2;

@@ -17,3 +17,8 @@ CREATE QUERY session_highs AS
 
 CREATE QUERY expiring_frames AS
   SELECT LAG(price) OVER (PARTITION BY symbol, SESSION(trade_time, INTERVAL '1' HOUR) ORDER BY trade_time) FROM trades;
+
+CREATE QUERY filled_bars AS
+  SELECT symbol, LOCF(LAST_VALUE(price)), COUNT(*)
+  FROM TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' MINUTE, GAP_FILL => INTERVAL '1' HOUR)
+  GROUP BY symbol, window_start, window_end;

@@ -14,6 +14,7 @@ import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
@@ -99,6 +100,16 @@ final class OperatorFormatter {
                 yield "SessionGroups gap=" + formatDuration(sessions.gapNanos()) + " "
                         + formatAggregation(sessions.groupKeys(), sessions.calls());
             }
+            case FilledWindows filled ->
+                "FilledWindows limit=%d keys=%s %s"
+                        .formatted(
+                                filled.windowCount(),
+                                formatExpressions(filled.keys()),
+                                formatOwnCalls(filled.carried().stream()
+                                        .distinct()
+                                        .collect(Collectors.toMap(
+                                                NamedExpression::name,
+                                                column -> "LOCF(" + formatExpression(column.expression()) + ")"))));
             case TopRows top -> {
                 labelBounds(top.windowStart(), top.windowEnd());
                 labelRanks(top.rowNumber());

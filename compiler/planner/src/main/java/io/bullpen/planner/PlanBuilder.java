@@ -5,6 +5,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
@@ -177,6 +178,7 @@ final class PlanBuilder {
                                 source.addPipeline(input.pipeline()), top.keys(), top.order(), top.limit(), paneNanos)
                         .enforceProperties(input.placement(), input.order());
             }
+            case FilledWindows _ -> source.addPipeline(input.pipeline());
             default -> source.addRoutedPipeline(input.pipeline(), input);
         };
     }

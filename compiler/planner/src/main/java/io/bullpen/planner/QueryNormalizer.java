@@ -15,6 +15,7 @@ import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.InputRequirements;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
@@ -105,6 +106,7 @@ final class QueryNormalizer {
             case LogicalNode.Over over -> addOver(over);
             case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
             case LogicalNode.SessionAggregate aggregate -> addSessionAggregate(aggregate);
+            case LogicalNode.GapFill fill -> addGapFill(fill);
             case LogicalNode.WindowTopN topN -> addTopN(topN);
             case LogicalNode.RowTopN topN -> addRowTopN(topN);
             case LogicalNode.Union union ->
@@ -294,6 +296,28 @@ final class QueryNormalizer {
         for (int i = 0; i < logicalKeys.size(); i++) {
             bindings.bindColumn(logicalKeys.get(i).name(), resultKeys.get(i));
         }
+    }
+
+    private void addGapFill(LogicalNode.GapFill fill) {
+        Segment.Input input = finishInput(fill, List.of());
+        inputName = Digest.createName("gap_fill", inputName, fill.windowCount());
+        List<NamedExpression> carried = new ArrayList<>();
+        for (NamedExpression column : fill.carried()) {
+            Expression value = bindings.resolveExpression(column.expression());
+            carried.add(new NamedExpression(Digest.createName("locf", inputName, value), value));
+            bindings.bindColumn(column.name(), carried.getLast().toReference());
+        }
+        Segment.Aggregate aggregate = (Segment.Aggregate) segments.getLast();
+        var filled = new FilledWindows(
+                aggregate.window(),
+                fill.windowCount(),
+                input.keys(),
+                aggregate.bounds().start(),
+                aggregate.bounds().end(),
+                carried,
+                input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), filled, provided));
+        scope = inputName;
     }
 
     private void addTopN(LogicalNode.WindowTopN topN) {

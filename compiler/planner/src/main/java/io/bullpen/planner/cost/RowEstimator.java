@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -114,6 +115,14 @@ public final class RowEstimator {
             case SessionGroups sessions ->
                 applyAggregation(
                         new RowEstimate.Groups(sessions.keys(), sessions.gapNanos(), sessions.gapNanos()), input, 1);
+            case FilledWindows filled -> {
+                RowEstimate.Groups groups = Objects.requireNonNull(input.groups());
+                long spanNanos = groups.spanNanos() + filled.windowCount() * groups.periodNanos();
+                yield applyAggregation(
+                        new RowEstimate.Groups(groups.keys(), spanNanos, groups.periodNanos()),
+                        input,
+                        1.0 + filled.windowCount());
+            }
             case TopRows top -> applyTopRows(top, input);
             case PhysicalOperator.Join _ -> input.selectRows(0.5, RowSample.NONE);
             case PhysicalOperator.Scan _,

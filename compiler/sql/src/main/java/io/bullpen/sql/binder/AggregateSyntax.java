@@ -44,6 +44,7 @@ record AggregateSyntax(
         String name = SqlNodes.getFunctionName(call);
         return MODIFIERS.contains(call.getKind())
                 || OVER_ONLY_NAMES.contains(name)
+                || name.equals(Grouping.CARRY_FUNCTION)
                 || AggregateFunction.findFunction(name).isPresent();
     }
 

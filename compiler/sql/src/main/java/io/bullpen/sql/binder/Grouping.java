@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -27,6 +28,9 @@ import org.apache.calcite.sql.SqlNode;
 
 /** Collects the keys and aggregates of one SELECT, and rewrites its expressions over their results. */
 final class Grouping {
+    /** Is short for "last observation carried forward". */
+    static final String CARRY_FUNCTION = "LOCF";
+
     private final BindingContext context;
     private final Relation input;
     private final ExpressionBinder inputBinder;
@@ -41,6 +45,11 @@ final class Grouping {
     /** The named call for each distinct unnamed one. */
     private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
 
+    private final int fillCount;
+
+    /** The argument of LOCF by its column. */
+    private final Map<ColumnReference, Expression> carriedValues = new LinkedHashMap<>();
+
     /** Groups {@code input} by {@code terms}, which must include the window unless the rows are stored. */
     Grouping(BindingContext context, Relation input, SqlNode clause, List<Expression> terms) {
         this.context = context;
@@ -51,6 +60,7 @@ final class Grouping {
                 ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
                 : bindWindow(clause, terms);
         WindowColumns ungrouped = input.window();
+        fillCount = ungrouped == null ? 0 : ungrouped.fillCount();
         resultWindow = ungrouped == null ? window : bindBounds(ungrouped);
         terms.stream()
                 .filter(term -> ungrouped == null || !ungrouped.isWindowColumn(term))
@@ -143,14 +153,31 @@ final class Grouping {
             throw context.createUnsupportedError(call, "the aggregates of a window skip NULLs; remove RESPECT NULLS");
         }
         return syntax.bindAggregate(
-                node -> context.requireComputable(node, inputBinder.bindExpression(node)),
-                unnamed -> calls.computeIfAbsent(unnamed, this::nameCall).toReference());
+                node -> context.requireComputable(node, inputBinder.bindExpression(node)), this::addCall);
+    }
+
+    boolean fillsGaps() {
+        return fillCount > 0;
+    }
+
+    /** Returns a column that has the grouped {@code value}, and keeps it in the filled windows that follow. */
+    Expression carryValue(Expression value) {
+        ColumnReference column = context.createColumn("locf", value.type(), context.isNullable(value));
+        carriedValues.put(column, Expressions.substitute(value, carriedValues));
+        return column;
+    }
+
+    private Expression addCall(AggregateCall unnamed) {
+        ColumnReference result = calls.computeIfAbsent(unnamed, this::nameCall).toReference();
+        return fillsGaps() && unnamed.function().hasTrait(AggregateDefinition.Trait.COUNTING)
+                ? Conditions.buildCoalesce(List.of(result, Literals.ofInt(0)))
+                : result;
     }
 
     private AggregateCall nameCall(AggregateCall unnamed) {
         AggregateCall call = context.nameCall(unnamed);
-        if (input.isStored() && keys.isEmpty()) {
-            // Unlike a window, this group has a result even without rows.
+        if (fillsGaps() || (input.isStored() && keys.isEmpty())) {
+            // This group has a result even without rows.
             context.declareColumn(new Column(call.name(), call.type(), true));
         }
         return call;
@@ -193,6 +220,14 @@ final class Grouping {
                         List.copyOf(calls.values()));
         if (input.isStored()) {
             return new Relation(node, NameScope.EMPTY, null, null);
+        }
+        if (fillsGaps()) {
+            node = new LogicalNode.GapFill(
+                    node,
+                    fillCount,
+                    carriedValues.entrySet().stream()
+                            .map(entry -> new NamedExpression(entry.getKey().name(), entry.getValue()))
+                            .toList());
         }
         Expression time = window.buildTime();
         return new Relation(

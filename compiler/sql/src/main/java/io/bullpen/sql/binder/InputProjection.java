@@ -90,7 +90,8 @@ final class InputProjection {
                 addColumn(windows.stream().<Expression>map(WindowColumns::start).toList(), false),
                 addColumn(windows.stream().<Expression>map(WindowColumns::end).toList(), false),
                 first.grouped(),
-                first.sessionKeys());
+                first.sessionKeys(),
+                first.fillCount());
     }
 
     /** A constant shift of a time follows the projection, so that window_time and shifted event times stay recognizable. */

@@ -50,10 +50,10 @@ record Relation(
         if (window == null || window.grouped()) {
             return withNode(new LogicalNode.WindowTopN(node, keys, order, Integer.MAX_VALUE, rank, function));
         }
-        if (window.isSession()) {
+        if (window.isSession() || window.fillCount() > 0) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "the rows of SESSION must be aggregated; add GROUP BY window_start, window_end");
+                    "SESSION and GAP_FILL apply only to an aggregation; add GROUP BY window_start, window_end");
         }
         context.markComputable(window);
         List<ColumnReference> columns = scope.collectColumns().stream()

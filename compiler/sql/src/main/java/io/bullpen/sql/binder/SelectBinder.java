@@ -150,6 +150,18 @@ final class SelectBinder {
     }
 
     private Expression bindAggregate(SqlCall call) {
+        if (SqlNodes.getFunctionName(call).equals(Grouping.CARRY_FUNCTION)) {
+            if (grouping == null
+                    || !grouping.fillsGaps()
+                    || call.operandCount() != 1
+                    || call.getFunctionQuantifier() != null) {
+                throw context.createUnsupportedError(
+                        call,
+                        "LOCF takes one aggregate of windows with GAP_FILL; add GAP_FILL => INTERVAL '1' HOUR to the window function");
+            }
+            return grouping.carryValue(finishExpression(
+                    call, inputBinder.withAggregates(this::bindAggregate).bindExpression(call.<SqlNode>operand(0))));
+        }
         AggregateSyntax.of(call).resolveFunction();
         if (grouping == null) {
             throw Grouping.createUnwindowedError(context, call);

@@ -13,20 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param window for sessions, it has only their gap, as its size
  * @param grouped true once GROUP BY or a ranking has given the columns values
  * @param sessionKeys the PARTITION BY of SESSION, or null for another function
+ * @param fillCount the most windows without rows that GROUP BY adds after a result
  */
 record WindowColumns(
         Window window,
         ColumnReference start,
         ColumnReference end,
         boolean grouped,
-        @Nullable List<Expression> sessionKeys) {
+        @Nullable List<Expression> sessionKeys,
+        int fillCount) {
     WindowColumns(Window window, ColumnReference start, ColumnReference end, boolean grouped) {
-        this(window, start, end, grouped, null);
+        this(window, start, end, grouped, null, 0);
     }
 
     /** Returns the columns of results that have these windows, and the given bounds. */
     WindowColumns withValues(ColumnReference newStart, ColumnReference newEnd) {
-        return new WindowColumns(window, newStart, newEnd, true, sessionKeys);
+        return new WindowColumns(window, newStart, newEnd, true, sessionKeys, 0);
     }
 
     boolean isSession() {

@@ -33,6 +33,7 @@ final class WindowTableBinder {
     private static final int MAX_WINDOWS_PER_ROW = 100_000;
     private static final int MIN_BOUND_PRECISION = 3;
     private static final String TIME_ZONE = "time_zone";
+    private static final String GAP_FILL = "gap_fill";
 
     private final BindingContext context;
     private final SqlCall call;
@@ -48,9 +49,9 @@ final class WindowTableBinder {
         this.call = call;
         function = SqlNodes.getFunctionName(call);
         parameters = switch (function) {
-            case "TUMBLE" -> List.of("data", "timecol", "size", "offset", TIME_ZONE);
-            case "HOP" -> List.of("data", "timecol", "slide", "size", "offset", TIME_ZONE);
-            case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset", TIME_ZONE);
+            case "TUMBLE" -> List.of("data", "timecol", "size", "offset", TIME_ZONE, GAP_FILL);
+            case "HOP" -> List.of("data", "timecol", "slide", "size", "offset", TIME_ZONE, GAP_FILL);
+            case "CUMULATE" -> List.of("data", "timecol", "step", "size", "offset", TIME_ZONE, GAP_FILL);
             case "SESSION" -> List.of("data", "timecol", "gap");
             default ->
                 throw context.createUnsupportedError(
@@ -84,7 +85,8 @@ final class WindowTableBinder {
                 context.createUngroupedBound("window_start", type),
                 context.createUngroupedBound("window_end", type),
                 false,
-                sessionKeys);
+                sessionKeys,
+                bindFillCount(window));
         List<NameScope.Field> added = List.of(
                 new NameScope.Field("", "window_start", undelay.apply(columns.start())),
                 new NameScope.Field("", "window_end", undelay.apply(columns.end())),
@@ -221,6 +223,21 @@ final class WindowTableBinder {
         return new Window(kind, sizeNanos, slideNanos, Math.floorMod(offsetNanos, periodNanos), bindTimeZone());
     }
 
+    private int bindFillCount(Window window) {
+        if (!arguments.containsKey(GAP_FILL)) {
+            return 0;
+        }
+        long count = bindLength(GAP_FILL, 1) / window.slideNanos();
+        if (count < 1 || count > MAX_WINDOWS_PER_ROW) {
+            throw context.createError(
+                    getArgument(GAP_FILL),
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "GAP_FILL covers %d windows; use an interval of 1 to %d times the %s"
+                            .formatted(count, MAX_WINDOWS_PER_ROW, parameters.get(2)));
+        }
+        return (int) count;
+    }
+
     private @Nullable String bindTimeZone() {
         SqlNode argument = arguments.get(TIME_ZONE);
         if (argument == null) {
@@ -259,7 +276,7 @@ final class WindowTableBinder {
     private QueryException createSignatureError() {
         String signature = function.equals("SESSION")
                 ? "TABLE t [PARTITION BY (keys)], DESCRIPTOR(time_column), gap"
-                : "TABLE t, DESCRIPTOR(time_column), %s [, offset] [, 'time zone']"
+                : "TABLE t, DESCRIPTOR(time_column), %s [, offset] [, 'time zone'] [, GAP_FILL => interval]"
                         .formatted(String.join(", ", parameters.subList(2, parameters.indexOf("offset"))));
         return context.createError(
                 call,

@@ -79,7 +79,7 @@ public final class TimeGrid {
     }
 
     /** Returns the greatest length of {@code count} consecutive intervals. It changes only where one of its ends enters a run. */
-    long computeMaxSpanNanos(long count) {
+    public long computeMaxSpanNanos(long count) {
         return runStartIndexes
                 .longStream()
                 .flatMap(index -> LongStream.of(index - count, index))

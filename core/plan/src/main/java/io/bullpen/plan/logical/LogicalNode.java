@@ -9,6 +9,7 @@ import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.InputRequirements.Order;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
@@ -185,6 +186,50 @@ public sealed interface LogicalNode {
         @Override
         public TimeRequirements getTimeRequirements() {
             return new TimeRequirements(List.of(window), List.of());
+        }
+    }
+
+    /**
+     * Follows each result of the aggregation {@code input} with a row for each of the next {@code windowCount} windows, until its key
+     * has another result. Such a row has the key and its own bounds, and its other input columns are NULL.
+     *
+     * @param carried columns that are appended to each result, and repeated in the rows that follow it
+     */
+    @Stored("GapFill")
+    record GapFill(
+            @Stored("input") LogicalNode input,
+            @Stored("windowCount") int windowCount,
+            @Stored("carried") List<NamedExpression> carried)
+            implements LogicalNode {
+        public WindowAggregate getAggregate() {
+            return (WindowAggregate) input;
+        }
+
+        @Override
+        public List<LogicalNode> getInputs() {
+            return List.of(input);
+        }
+
+        @Override
+        public LogicalNode withInputs(List<LogicalNode> inputs) {
+            return new GapFill(inputs.getFirst(), windowCount, carried);
+        }
+
+        @Override
+        public List<InputRequirements> getInputRequirements() {
+            // The aggregation already emits the windows of a key in order.
+            return List.of(new InputRequirements(
+                    getAggregate().keys().stream()
+                            .<Expression>map(NamedExpression::toReference)
+                            .toList(),
+                    Order.IGNORED,
+                    List.of()));
+        }
+
+        @Override
+        public TimeRequirements getTimeRequirements() {
+            return TimeRequirements.ofIdleTime(
+                    new WindowGrid(getAggregate().window()).getPanes().computeMaxSpanNanos(windowCount));
         }
     }
 

@@ -59,6 +59,7 @@ public final class RequiredHistory {
                 yield Math.min(frameNanos, boundKeyLifetime(over));
             }
             case LogicalNode.SessionAggregate _ -> UNBOUNDED;
+            case LogicalNode.GapFill fill -> fill.getTimeRequirements().idleNanos();
             case LogicalNode.StreamJoin join -> join.range().getRetentionNanos();
             case LogicalNode.Scan _,
                     LogicalNode.Union _,
@@ -114,7 +115,11 @@ public final class RequiredHistory {
                                 ? 0
                                 : boundColumnSpan(name, topN.input()));
             case LogicalNode.Union _, LogicalNode.StreamJoin _ -> UNBOUNDED;
-            case LogicalNode.Filter _, LogicalNode.LookupJoin _, LogicalNode.Over _, LogicalNode.WindowTopN _ ->
+            case LogicalNode.Filter _,
+                    LogicalNode.LookupJoin _,
+                    LogicalNode.Over _,
+                    LogicalNode.GapFill _,
+                    LogicalNode.WindowTopN _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());
         };
     }

@@ -43,8 +43,8 @@ public record TimeRequirements(List<Window> windows, List<Frame> frames, boolean
         return frames.isEmpty() && idleNanos == 0;
     }
 
-    /** Returns true if a row is in several windows, so that the number of rows does not bound that of the results. */
-    public boolean hasOverlappingWindows() {
-        return windows.stream().anyMatch(window -> window.slideNanos() < window.sizeNanos());
+    /** Returns true if a row has results in several windows, so that the number of rows does not bound that of the results. */
+    public boolean multipliesRows() {
+        return windows.stream().anyMatch(window -> idleNanos > 0 || window.slideNanos() < window.sizeNanos());
     }
 }

@@ -178,7 +178,7 @@ public sealed interface PhysicalOperator {
     }
 
     /** Keeps state that the time slices of a key cannot share, so it requires all rows of a key in the task of its owner. */
-    sealed interface WholeKey extends PhysicalOperator permits TopRows, SessionStarts, SessionGroups {
+    sealed interface WholeKey extends PhysicalOperator permits TopRows, SessionStarts, SessionGroups, FilledWindows {
         List<Expression> keys();
 
         /** Returns where the state of a key lives. Its expressions are among {@link #keys}. */

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
@@ -47,6 +48,7 @@ record ColumnLineage(
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
             case SessionGroups sessions -> computed.addAll(sessions.listStoredColumns());
+            case FilledWindows filled -> computed.addAll(filled.listStoredColumns());
             case TopRows top -> {
                 return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
             }

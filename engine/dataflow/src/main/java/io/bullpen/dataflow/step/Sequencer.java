@@ -127,7 +127,7 @@ public final class Sequencer {
                 .map(entry -> entry.query().plan().getTimeRequirements())
                 .toList());
         checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
-        spanBudget.setEnabled(requirements.hasOverlappingWindows());
+        spanBudget.setEnabled(requirements.multipliesRows());
         requiresWholeTimestamps =
                 requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
         tryStartStep();

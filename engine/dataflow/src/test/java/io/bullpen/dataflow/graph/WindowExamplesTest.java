@@ -87,6 +87,20 @@ class WindowExamplesTest {
                 "1, 2, 5, 8, 16");
     }
 
+    @Test
+    void fillsGapsUpToTheLimit() {
+        addRows("a 1 0.5, b 2 1.5, a 3 2.5, a 4 9.5");
+
+        assertResults(
+                """
+                SELECT k, SECOND(window_start), LOCF(LAST_VALUE(v)), SUM(v), COUNT(*)
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND, GAP_FILL => INTERVAL '2' SECOND)
+                GROUP BY k, window_start, window_end
+                """,
+                "a 0 1 1 1, a 1 1 null 0, b 1 2 2 1, a 2 3 3 1, b 2 2 null 0, a 3 3 null 0, b 3 2 null 0, a 4 3 null 0,"
+                        + " a 9 4 4 1, a 10 4 null 0, a 11 4 null 0");
+    }
+
     /** Adds rows that are written as their key, value and second. */
     private void addRows(String text) {
         for (String row : text.split(", ", -1)) {

@@ -7,6 +7,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
@@ -65,6 +66,7 @@ public abstract class WholeKeyOperator implements StatefulOperator {
             case TopRows top -> new TopRowsOperator(top, input, downstream);
             case SessionStarts starts -> new SessionStartsOperator(starts, input, downstream);
             case SessionGroups sessions -> new SessionGroupsOperator(sessions, input, downstream);
+            case FilledWindows filled -> new FilledWindowsOperator(filled, input, downstream);
         };
     }
 

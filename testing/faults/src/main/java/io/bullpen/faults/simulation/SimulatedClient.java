@@ -78,6 +78,8 @@ final class SimulatedClient {
             "SELECT name, window_start, window_end, COUNT(DISTINCT amount) AS c, LAST_VALUE(amount) AS l"
                     + " FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '0.5' SECOND) GROUP BY name, window_start, window_end",
             "SELECT name, SUM(amount) OVER (PARTITION BY name, SESSION(event_time, INTERVAL '0.5' SECOND) ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS v FROM events",
+            "SELECT name, window_end, COUNT(*) AS c, LOCF(LAST_VALUE(amount)) AS l FROM TUMBLE(TABLE events, DESCRIPTOR(event_time),"
+                    + " INTERVAL '0.5' SECOND, GAP_FILL => INTERVAL '2' SECOND) GROUP BY name, window_start, window_end",
             "SELECT name, amount, event_time FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY name, amount ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) = 1",
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");
@@ -411,7 +413,8 @@ final class SimulatedClient {
     }
 
     private String drawCreation(String name, String query, String start) {
-        boolean supportsTimeSlices = !query.contains("GROUP BY") && !query.contains("EMA(") && streams.size() == 1;
+        boolean supportsTimeSlices =
+                Stream.of("DESCRIPTOR(", "SESSION(", "EMA(").noneMatch(query::contains) && streams.size() == 1;
         String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";
         return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s', 'max-state' = '%s') AS %s"

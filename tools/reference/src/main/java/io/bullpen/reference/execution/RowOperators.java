@@ -67,6 +67,7 @@ final class RowOperators {
                         parallelism);
             case LogicalNode.SessionAggregate sessions ->
                 new SessionAggregation(sessions, createInterpreter(sessions.input()), parallelism);
+            case LogicalNode.GapFill fill -> new GapFilling(fill, createInterpreter(fill.input()));
             case LogicalNode.RowTopN topN ->
                 new RowRanking(topN, createInterpreter(topN.input()), startNanos + node.getDelayNanos());
             case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
@@ -201,6 +202,9 @@ final class RowOperators {
                 streamGroupNames(aggregate.keys(), aggregate.windowStart(), aggregate.windowEnd(), aggregate.calls());
             case LogicalNode.SessionAggregate sessions ->
                 streamGroupNames(sessions.keys(), sessions.windowStart(), sessions.windowEnd(), sessions.calls());
+            case LogicalNode.GapFill fill ->
+                Stream.concat(
+                        streamColumnNames(fill.input()), fill.carried().stream().map(NamedExpression::name));
             case LogicalNode.RowTopN topN ->
                 Stream.concat(
                         streamColumnNames(topN.input()),
