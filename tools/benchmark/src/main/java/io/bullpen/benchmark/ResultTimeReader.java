@@ -1,5 +1,6 @@
 package io.bullpen.benchmark;
 
+import java.util.HashMap;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;
@@ -31,12 +32,11 @@ public final class ResultTimeReader {
 
     /** Returns null if {@code plan} selects neither the event time nor a bound that determines the window's end. */
     public static @Nullable ResultTimeReader tryCreate(LogicalPlan plan, DataFormat format) {
-        Map<String, Long> offsets = findTimeOffsets(plan);
+        Map<String, Long> offsets = findTimeOffsets(plan.root());
         List<NamedExpression> columns = plan.root().columns();
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).expression() instanceof ColumnReference input && offsets.containsKey(input.name())) {
-                return new ResultTimeReader(plan, format, index, offsets.get(input.name()));
-            }
+            Long offsetNanos = offsets.get(columns.get(index).name());
+if (offsetNanos != null) { return new ResultTimeReader(plan, format, index, offsetNanos); }
         }
         return null;
     }
@@ -52,21 +52,26 @@ public final class ResultTimeReader {
         return (Long) Objects.requireNonNull(row[columnIndex].getObject(0)) + offsetNanos;
     }
 
-    /** Returns, by input column of the root, the distance in nanoseconds from its value to the watermark. */
-    private static Map<String, Long> findTimeOffsets(LogicalPlan plan) {
-        for (LogicalNode node : plan.listNodes().reversed()) {
-            if (node instanceof LogicalNode.WindowAggregate aggregate) {
-                String end = aggregate.windowEnd().name();
-                return aggregate.window().kind() == Window.Kind.CUMULATE
-                        ? Map.of(end, 0L)
-                        : Map.of(
-                                end,
-                                0L,
-                                aggregate.windowStart().name(),
-                                aggregate.window().sizeNanos());
-            }
-        }
-        StreamTable stream = plan.findStream();
-        return Map.of(stream.columns().get(stream.timeColumnIndex()).name(), 1L);
-    }
+    /** Returns, by column of {@code node}, the distance in nanoseconds from its value to the watermark. */
+private static Map<String, Long> findTimeOffsets(LogicalNode node) {
+Map<String, Long> offsets = new HashMap<>();
+switch (node) {
+case LogicalNode.Scan(StreamTable stream) -> offsets.put(stream.columns().get(stream.timeColumnIndex()).name(), 1L);
+case LogicalNode.WindowAggregate aggregate -> {
+offsets.put(aggregate.windowEnd().name(), 0L);
+if (aggregate.window().kind() != Window.Kind.CUMULATE) { offsets.put(aggregate.windowStart().name(), aggregate.window().sizeNanos()); }
+}
+case LogicalNode.Project project -> {
+Map<String, Long> inputOffsets = findTimeOffsets(project.input());
+for (NamedExpression column : project.columns()) {
+if (column.expression() instanceof ColumnReference input && inputOffsets.containsKey(input.name())) { offsets.put(column.name(), inputOffsets.get(input.name())); }
+}
+}
+// A result of an inner interval join has the later of two times.
+case LogicalNode.StreamJoin join when !join.outer() && !join.range().asOf() && join.range().getDelayNanos() > 0 -> {}
+case LogicalNode.StreamJoin join -> findTimeOffsets(join.left()).forEach((name, offsetNanos) -> offsets.put(name, offsetNanos + join.range().getDelayNanos()));
+default -> offsets.putAll(findTimeOffsets(node.getInputs().getFirst()));
+}
+return offsets;
+}
 }

@@ -1,5 +1,7 @@
 package io.bullpen.faults.audit;
 
+import java.util.Objects;
+import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.catalog.Namespace;
@@ -46,8 +48,10 @@ public final class PromiseAudit {
 
     public PromiseAudit(RunHistory run) {
         this.run = run;
-        source = new SourceSummary(run);
-        results = new ResultTimeline(run, source);
+        SortedMap<String, SourceSummary> sources = new TreeMap<>();
+run.catalogHistory().catalog().streams().forEach((table, stream) -> sources.put(table, new SourceSummary(run, stream)));
+source = Objects.requireNonNull(sources.get(run.getStream().table().name()));
+results = new ResultTimeline(run, sources);
     }
 
     public List<Finding> checkPromises(boolean ignoreLatency) {
@@ -78,7 +82,7 @@ public final class PromiseAudit {
                                 .filter(version ->
                                         !version.choices().keySplits().isEmpty())
                                 .count(),
-                        history.advanceMillis().values().stream()
+                        history.advanceMillis().values().stream().flatMap(times -> times.values().stream())
                                 .filter(timeMillis -> timeMillis < run.endMillis())
                                 .count());
     }

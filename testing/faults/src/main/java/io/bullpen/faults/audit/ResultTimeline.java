@@ -23,7 +23,7 @@ public final class ResultTimeline {
     public static final long LATENCY_LIMIT_MILLIS = 2000;
 
     private final RunHistory run;
-    private final SourceSummary source;
+    private final Map<String, SourceSummary> sourcesByTable;
     private final NavigableMap<Long, FaultInterval> intervalsByEnd = new TreeMap<>();
     private final Histogram healthyLatencyMillis = new Histogram(3);
     private final NavigableSet<Long> delayedArrivalMillis = new TreeSet<>();
@@ -33,9 +33,9 @@ public final class ResultTimeline {
     /** A result of {@code topic} arrived {@code latencyMillis} after it became final. */
     record Delay(String topic, long finalityMillis, long latencyMillis, boolean healthy) {}
 
-    ResultTimeline(RunHistory run, SourceSummary source) {
+    ResultTimeline(RunHistory run, Map<String, SourceSummary> sourcesByTable) {
         this.run = run;
-        this.source = source;
+        this.sourcesByTable = sourcesByTable;
         run.intervals().forEach(interval -> intervalsByEnd.put(interval.endMillis(), interval));
         Map<String, StandingQuery> queriesByTopic = new TreeMap<>();
         run.catalogHistory()
@@ -71,7 +71,8 @@ public final class ResultTimeline {
         ResultTimeReader reader = Objects.requireNonNull(
                 ResultTimeReader.tryCreate(query.plan(), query.format()), topic + " has no time column");
         boolean windowed = query.plan().listNodes().stream().anyMatch(LogicalNode.WindowAggregate.class::isInstance);
-        boolean initial = run.initialQueries().contains(query.name());
+        List<SourceSummary> sources = query.plan().getStreams().stream().map(table -> Objects.requireNonNull(sourcesByTable.get(table.name()))).toList();
+boolean initial = run.initialQueries().contains(query.name());
         Map<ByteBuffer, Long> lastNanosByKey = new HashMap<>();
         for (PartitionHistory partition : run.log().listPartitions(topic)) {
             partition.visitRecords(observation -> {
@@ -79,7 +80,7 @@ public final class ResultTimeline {
                 long timeNanos = reader.readWatermarkNanos(ByteSlice.of(Objects.requireNonNull(record.value())));
                 Long lastNanos = lastNanosByKey.put(
                         ByteBuffer.wrap(Objects.requireNonNullElse(record.key(), new byte[0])), timeNanos);
-                long finalityMillis = source.findFinalityMillis(timeNanos);
+                long finalityMillis = sources.stream().mapToLong(source -> source.findFinalityMillis(timeNanos)).max().orElseThrow();
                 if (lastNanos != null && (timeNanos < lastNanos || (windowed && timeNanos == lastNanos))) {
                     reportViolation(topic, record, "does not follow the previous result of its key");
                 } else if (observation.arrivalMillis() < finalityMillis) {

@@ -16,7 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
-/** Classifies the recorded source, and derives when its table watermark reached each event time. */
+/** Classifies one recorded stream, and derives when its table watermark reached each event time. */
 final class SourceSummary {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -33,13 +33,13 @@ final class SourceSummary {
     private long acceptedCount;
     private long acknowledgedCount;
 
-    SourceSummary(RunHistory run) {
+    SourceSummary(RunHistory run, StreamEntry stream) {
         acknowledgements = run.acknowledgements();
-        advanceMillis = run.catalogHistory().advanceMillis();
+        advanceMillis = run.catalogHistory().advanceMillis().getOrDefault(stream.table().name(), Map.of());
         startMillis = run.startMillis();
         endMillis = run.endMillis();
         finalityMillis = new long[Math.toIntExact(endMillis - startMillis)];
-        StreamEntry stream = run.getStream();
+        
         List<PartitionHistory> partitions =
                 run.log().listPartitions(stream.table().topic());
         for (int index = 0; index < partitions.size(); index++) {

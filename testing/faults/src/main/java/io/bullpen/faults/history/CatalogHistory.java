@@ -27,13 +27,13 @@ import java.util.stream.Collectors;
  *
  * @param catalog the latest version, plus the dropped queries that it has removed
  * @param referenceValues every value that was written to a reference table
- * @param advanceMillis when each watermark advance was written, which is before it took effect
+ * @param advanceMillis by table, when each watermark advance was written, which is before it took effect
  * @param planVersions the plan versions of all dataflows
  */
 public record CatalogHistory(
         Catalog catalog,
         Set<String> referenceValues,
-        Map<SourcePoint, Long> advanceMillis,
+        Map<String, Map<SourcePoint, Long>> advanceMillis,
         Set<PlanEntry.Version> planVersions) {
     public static CatalogHistory readHistory(LogService log) {
         if (log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
@@ -47,16 +47,14 @@ public record CatalogHistory(
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
         Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
         Map<Long, Long> millisByVersion = readWriteTimes(log);
-        Map<SourcePoint, Long> advanceMillis = new LinkedHashMap<>();
+        Map<String, Map<SourcePoint, Long>> advanceMillis = new HashMap<>();
         Set<PlanEntry.Version> planVersions = new HashSet<>();
         Catalog latest = CatalogLog.replayCatalog(log, Namespace.DEFAULT, version -> {
                     endWithdrawnQueries(queries, version);
                     queries.putAll(version.queries());
                     version.references().values().forEach(table -> changes.addAll(table.changes()));
                     long writeMillis = millisByVersion.getOrDefault(version.version(), Long.MAX_VALUE);
-                    version.streams().values().stream()
-                            .flatMap(stream -> stream.advances().stream())
-                            .forEach(advance -> advanceMillis.putIfAbsent(advance, writeMillis));
+                    version.streams().forEach((table, stream) -> stream.advances().forEach(advance -> advanceMillis.computeIfAbsent(table, _ -> new LinkedHashMap<>()).putIfAbsent(advance, writeMillis)));
                     version.dataflows()
                             .keySet()
                             .forEach(id -> planVersions.add(version.getPlan(id).getLatest()));

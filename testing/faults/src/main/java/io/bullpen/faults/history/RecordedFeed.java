@@ -1,5 +1,6 @@
 package io.bullpen.faults.history;
 
+import java.util.function.IntPredicate;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogAppender;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedFeed implements LogAppender {
     private static final int INVALID_RECORD_INTERVAL = 997;
     private static final int DELIVERY_TIMEOUT_MILLIS = 600_000;
-    private static final int NO_PARTITION = -1;
+    
 
     private final KafkaClients clients;
     private final Destination destination;
@@ -40,7 +41,7 @@ public final class RecordedFeed implements LogAppender {
     private final ClientLoop transactionLoop;
     private volatile @Nullable ProducerRecord<byte[], byte[]> lastTrade;
     private @Nullable KafkaProducer<byte[], byte[]> transactionalProducer;
-    private volatile int suspendedPartition = NO_PARTITION;
+    private volatile IntPredicate isSuspended = _ -> false;
     private long tradeCount;
 
     public RecordedFeed(KafkaClients clients, Destination destination) {
@@ -75,14 +76,10 @@ public final class RecordedFeed implements LogAppender {
         return partitionCount.get();
     }
 
-    /** Discards the trades of {@code partition} until {@link #resumePartition}. */
-    public void suspendPartition(int partition) {
-        suspendedPartition = partition;
-    }
+    /** Discards the trades of the partitions that {@code selector} accepts, until {@link #resumePartitions}. */
+public void suspendPartitions(IntPredicate selector) { isSuspended = selector; }
 
-    public void resumePartition() {
-        suspendedPartition = NO_PARTITION;
-    }
+public void resumePartitions() { isSuspended = _ -> false; }
 
     public void addPartitions(int addedCount) {
         try (Admin admin = clients.createAdmin()) {
@@ -124,7 +121,7 @@ public final class RecordedFeed implements LogAppender {
     }
 
     private void sendTrades(int partition, ByteReader records) {
-        while (partition != suspendedPartition && records.getRemaining() > 0) {
+        while (!isSuspended.test(partition) && records.getRemaining() > 0) {
             ByteReader body = new ByteReader(records.readBytes(records.readInt()));
             var trade = new ProducerRecord<>(
                     destination.topic(),
@@ -179,7 +176,7 @@ public final class RecordedFeed implements LogAppender {
         if (transactionalProducer == null) {
             transactionalProducer = clients.createProducer(Map.of(
                     "transactional.id",
-                    "feed",
+                    "feed-" + destination.topic(),
                     "transaction.timeout.ms",
                     10_000,
                     "max.block.ms",

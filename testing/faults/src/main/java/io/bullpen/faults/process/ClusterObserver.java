@@ -39,7 +39,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 
-/** Follows the source and all outputs, and waits for states of the cluster. A wait fails only if progress has ended. */
+/** Follows the sources and all outputs, and waits for states of the cluster. A wait fails only if progress has ended. */
 final class ClusterObserver implements AutoCloseable {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RETRY_DELAY = Duration.ofMillis(150);
@@ -48,7 +48,7 @@ final class ClusterObserver implements AutoCloseable {
 
     private final TestCluster cluster;
     private final int replicaCount;
-    private final String sourceTopic;
+    private final Set<String> sourceTopics;
     private final LogHistory history;
     private final Admin admin;
     private final RecordingConsumer sourceConsumer;
@@ -65,10 +65,10 @@ final class ClusterObserver implements AutoCloseable {
         Optional<T> run() throws SQLException, ExecutionException, InterruptedException;
     }
 
-    ClusterObserver(TestCluster cluster, int replicaCount, String sourceTopic, LogHistory history) {
+    ClusterObserver(TestCluster cluster, int replicaCount, Set<String> sourceTopics, LogHistory history) {
         this.cluster = cluster;
         this.replicaCount = replicaCount;
-        this.sourceTopic = sourceTopic;
+        this.sourceTopics = sourceTopics;
         this.history = history;
         KafkaClients clients = new KafkaClients(cluster.getBootstrapServers());
         admin = clients.createAdmin();
@@ -86,7 +86,7 @@ final class ClusterObserver implements AutoCloseable {
                     .filter(ClusterObserver::isInSync);
         });
         for (TopicDescription topic : topics) {
-            if (topic.name().equals(sourceTopic)) {
+            if (sourceTopics.contains(topic.name())) {
                 sourceConsumer.followTopic(topic.name(), topic.partitions().size());
             } else if (topic.name().matches(OUTPUT_TOPICS) && !topic.name().contains(QueryFaults.NAME_PREFIX)) {
                 outputConsumer.followTopic(topic.name(), topic.partitions().size());

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /** Injects faults into randomly chosen nodes. */
 record FaultInjector(
-        TestCluster cluster, Sandbox sandbox, RecordedFeed feed, RandomGenerator random, Consumer<String> log) {
+        TestCluster cluster, Sandbox sandbox, RecordedFeed feed, RecordedFeed secondFeed, RandomGenerator random, Consumer<String> log) {
     static final int FLAP_COUNT = 10;
 
     @FunctionalInterface
@@ -78,9 +78,11 @@ record FaultInjector(
                 yield Repair.NONE;
             }
             case IDLE_PARTITION -> {
-                feed.suspendPartition(random.nextInt(feed.getPartitionCount()));
-                yield feed::resumePartition;
-            }
+                int idlePartition = random.nextInt(feed.getPartitionCount());
+feed.suspendPartitions(partition -> partition == idlePartition);
+yield feed::resumePartitions;
+}
+case PAUSE_SECOND_STREAM -> { secondFeed.suspendPartitions(_ -> true); yield secondFeed::resumePartitions; }
             case FETCH_QUOTA -> new QuotaInjector(cluster, log).limitFetches();
             case PRODUCE_QUOTA -> new QuotaInjector(cluster, log).limitWrites();
             case REQUEST_QUOTA -> new QuotaInjector(cluster, log).limitRequests();

@@ -1,5 +1,8 @@
 package io.bullpen.faults.process;
 
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.benchmark.ClusterClient;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.cli.client.SqlConnections;
@@ -53,7 +56,10 @@ final class RecordedRun {
     /** Exceeds the longest window of the workloads, so that every trade reaches every result. */
     private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
 
-    private final FaultTestOptions options;
+    /** A stream with a quarter of the rate and no idle timeout, which only joins and unions read. */
+private static final Destination SECOND_STREAM = Destination.of("venue_trades", 3, Layout.SCATTERED, DataFormat.AVRO);
+
+private final FaultTestOptions options;
     private final TestCluster cluster;
     private final Sandbox sandbox;
     private final Workload workload;
@@ -83,8 +89,9 @@ final class RecordedRun {
         LogHistory history = new LogHistory(Files.createDirectories(historyDirectory));
         try (LogService log = new KafkaLogService(cluster.getBootstrapServers(), Map.of());
                 ClusterObserver observer =
-                        new ClusterObserver(cluster, options.replicaCount, destination.topic(), history)) {
+                        new ClusterObserver(cluster, options.replicaCount, Set.of(destination.topic(), SECOND_STREAM.topic()), history)) {
             Generator.createTopic(log, destination, Map.of());
+Generator.createTopic(log, SECOND_STREAM, Map.of());
             observer.awaitCondition("a leader", cluster::hasLeader);
             Set<String> queries = createQueries();
             observer.awaitHealthyBrokers();
@@ -98,7 +105,7 @@ final class RecordedRun {
             printProgress("the feed has ended, with %d aborted transactions".formatted(feed.getAbortedCount()));
 
             try (Connection connection = openConnection()) {
-                new ClusterClient(() -> connection).advanceWatermark(workload.stream(), end.plus(FINAL_WATERMARK_LEAD));
+                for (StreamEntry stream : CatalogLog.readCatalog(log, Namespace.DEFAULT).join().streams().values()) { new ClusterClient(() -> connection).advanceWatermark(stream.table(), end.plus(FINAL_WATERMARK_LEAD)); }
             }
             observer.awaitCommittedTime(end.plus(FINAL_WATERMARK_LEAD));
             observer.awaitHealthyBrokers();
@@ -144,6 +151,19 @@ final class RecordedRun {
                     CREATE QUERY division_errors AS
                     SELECT trade_time, 1000 / (quantity - 7) AS quotient FROM trades WHERE quantity < 10"""));
             client.executeStatements(workload.queryStatements());
+client.executeStatements(List.of(
+workload.tableStatements().getFirst().replace("trades", SECOND_STREAM.topic()),
+"ALTER TABLE venue_trades SET ('idle-timeout' = 'off')",
+                    """
+                    CREATE QUERY price_differences AS
+                    SELECT t.trade_time, t.price - v.price AS difference FROM trades t ASOF LEFT JOIN venue_trades v
+                    ON t.symbol = v.symbol AND t.trade_time >= v.trade_time""",
+                    """
+                    CREATE QUERY combined_volumes AS
+                    WITH combined AS (SELECT * FROM trades UNION ALL SELECT * FROM venue_trades)
+                    SELECT symbol, window_end, SUM(quantity) AS volume, LAST_VALUE(price) AS last_price
+                    FROM TABLE(TUMBLE(TABLE combined, DESCRIPTOR(trade_time), INTERVAL '1' SECOND))
+                    GROUP BY symbol, window_start, window_end"""));
             Set<String> names = new TreeSet<>();
             client.visitRows("SHOW QUERIES", row -> names.add(row.getString("name")));
             return names;
@@ -152,23 +172,24 @@ final class RecordedRun {
 
     private List<FaultInterval> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
             throws IOException, InterruptedException {
-        Generator generator = Generator.start(buildFeedOptions(), () -> CompletableFuture.completedFuture(feed));
+        RecordedFeed secondFeed = new RecordedFeed(new KafkaClients(cluster.getBootstrapServers()), SECOND_STREAM);
+List<Generator> generators = List.of(
+Generator.start(buildFeedOptions(options.seed, options.rate, destination), () -> CompletableFuture.completedFuture(feed)),
+Generator.start(buildFeedOptions(~options.seed, Math.ceilDiv(options.rate, 4), SECOND_STREAM), () -> CompletableFuture.completedFuture(secondFeed)));
         for (String url : cluster.listSqlUrls()) {
             clients.add(new StatementClient(url, "client" + clients.size(), symbols, random.split()));
         }
-        FaultInjector injector = new FaultInjector(cluster, sandbox, feed, random, RecordedRun::printProgress);
+        FaultInjector injector = new FaultInjector(cluster, sandbox, feed, secondFeed, random, RecordedRun::printProgress);
         List<FaultInterval> intervals = new FaultSchedule(options, injector, observer, clients).runFaults(startMillis);
         clients.forEach(StatementClient::close);
-        generator.close();
-        generator.getCompletion().join();
+        generators.forEach(Generator::close); generators.forEach(generator -> generator.getCompletion().join());
         return intervals;
     }
 
-    private FeedOptions buildFeedOptions() {
+    private FeedOptions buildFeedOptions(long seed, long rate, Destination target) {
         Disorder usual = Disorder.DEFAULT;
         return new FeedOptions(
-                options.seed,
-                Schedule.ofPaced(options.rate, Duration.ofDays(1)),
+                seed, Schedule.ofPaced(rate, Duration.ofDays(1)),
                 new SymbolMix(symbols, SymbolMix.DEFAULT_ZIPF_EXPONENT, HOT_SHARE, HOT_INTERVAL),
                 TradeModel.DEFAULT,
                 new Disorder(
@@ -178,8 +199,7 @@ final class RecordedRun {
                         usual.minLateDelay(),
                         usual.maxLateDelay(),
                         usual.allowedLateness()),
-                destination,
-                Sharding.ofThreads(1));
+                target, Sharding.ofThreads(1));
     }
 
     private Connection openConnection() {
