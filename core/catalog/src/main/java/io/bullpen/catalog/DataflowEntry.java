@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param sideOutputRanges see {@link #getOwnedOffsets}
  * @param sharedPoints from where dataflows with other sets of streams rely on its side outputs
  * @param primary true for the dataflow that new queries on its streams join, and false for a catch-up dataflow
+ * @param archiveId for a side-output pass, the dataflow whose archive it reads; otherwise null
  * @param merges the catch-up dataflows whose queries this dataflow is taking over
  * @param generation null until the coordinator first assigns the dataflow to workers
  * @param error why the dataflow has stopped permanently, or null
@@ -44,6 +45,10 @@ public record DataflowEntry(
 
         @Stored(value = "sharedPoints", defaultJson = "[]") List<SourcePoint> sharedPoints,
         @Stored("primary") boolean primary,
+
+        @Stored(value = "archiveId", defaultJson = "null") @Nullable
+        Integer archiveId,
+
         @Stored("merges") List<Merge> merges,
         @Stored("generation") @Nullable Generation generation,
         @Stored("error") @Nullable String error)
@@ -59,9 +64,17 @@ public record DataflowEntry(
                 Map.of(),
                 List.of(),
                 primary,
+                null,
                 List.of(),
                 null,
                 null);
+    }
+
+    /** Returns the side-output pass that reads {@code stream} from {@code points} instead of this dataflow. */
+    DataflowEntry createPass(
+            int passId, String stream, List<SourcePoint> points, Map<Integer, List<OffsetRange>> ranges) {
+        return new DataflowEntry(
+                passId, stream, List.of(), Long.MAX_VALUE, points, ranges, List.of(), false, id, List.of(), null, null);
     }
 
     /** Returns the names of its streams, sorted. */
@@ -82,9 +95,13 @@ public record DataflowEntry(
         return listInputs().get(listTables().indexOf(name));
     }
 
+    public int getArchiveId() {
+        return Objects.requireNonNullElse(archiveId, id);
+    }
+
     /** Returns true if it drops all rows, and reads only to commit the side outputs that another dataflow has released. */
     public boolean isSideOutputPass() {
-        return startNanos == Long.MAX_VALUE && !primary;
+        return archiveId != null;
     }
 
     /** Returns the {@link StandingQuery#cohort} of the queries that start in this dataflow. */
@@ -102,6 +119,7 @@ public record DataflowEntry(
                 sideOutputRanges,
                 sharedPoints,
                 primary,
+                archiveId,
                 merges,
                 newGeneration,
                 error);
@@ -178,6 +196,7 @@ public record DataflowEntry(
                 newRanges,
                 newPoints,
                 primary,
+                archiveId,
                 merges,
                 generation,
                 error);
@@ -193,6 +212,7 @@ public record DataflowEntry(
                 sideOutputRanges,
                 sharedPoints,
                 primary,
+                archiveId,
                 merges,
                 generation,
                 newError);
@@ -223,6 +243,7 @@ public record DataflowEntry(
                 sideOutputRanges,
                 sharedPoints,
                 primary,
+                archiveId,
                 newMerges,
                 generation,
                 error);

@@ -113,8 +113,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                 .retainFrom(Math.max(starts.get(partition).offset(), committed.getOrDefault(partition, 0L))));
         return released.values().stream().allMatch(List::isEmpty)
                 ? Optional.empty()
-                : Optional.of(new DataflowEntry(passId, List.of(table), Long.MAX_VALUE, starts, /* primary= */ false)
-                        .withSideOutputs(table, released, List.of()));
+                : Optional.of(owner.createPass(passId, table, starts, released));
     }
 
     /** Returns the changes that start the pass of {@code owner}, whose readers must be held at {@code readPoints}. */

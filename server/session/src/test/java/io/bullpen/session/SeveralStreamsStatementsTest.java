@@ -2,8 +2,12 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.simulation.Simulator;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +33,24 @@ class SeveralStreamsStatementsTest extends SessionFixture {
                 .contains(
                         "start|partition 0 of quotes|offset 1, watermark 2027-01-07 23:59:56.3",
                         "start|partition 1 of trades|offset 1, watermark 2027-01-07 23:59:50.8");
+    }
+
+    @Test
+    void startsBeforeAFutureRecordThatTheOtherDataflowHasNotRead() throws InterruptedException {
+        topics.useCreateTime("quotes");
+        execute("CREATE QUERY bids AS SELECT bid FROM quotes");
+        appendQuote(-2_000, 1);
+        long futureMillis = Simulator.START_EPOCH_MILLIS + 3_000_000;
+        topics.appendRecord(
+                new LogPartition("quotes", 0),
+                futureMillis,
+                null,
+                ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(futureMillis)),
+                Map.of());
+        appendQuote(-1_000, 2);
+        execute("CREATE QUERY spreads AS " + SPREADS);
+
+        assertThat(getDataflow("spreads").startPoints()).contains(new SourcePoint(0, 1, toNanos(-2_200)));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.bullpen.benchmark;
 
-import java.util.HashMap;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;
@@ -11,6 +10,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +36,9 @@ public final class ResultTimeReader {
         List<NamedExpression> columns = plan.root().columns();
         for (int index = 0; index < columns.size(); index++) {
             Long offsetNanos = offsets.get(columns.get(index).name());
-if (offsetNanos != null) { return new ResultTimeReader(plan, format, index, offsetNanos); }
+            if (offsetNanos != null) {
+                return new ResultTimeReader(plan, format, index, offsetNanos);
+            }
         }
         return null;
     }
@@ -53,25 +55,36 @@ if (offsetNanos != null) { return new ResultTimeReader(plan, format, index, offs
     }
 
     /** Returns, by column of {@code node}, the distance in nanoseconds from its value to the watermark. */
-private static Map<String, Long> findTimeOffsets(LogicalNode node) {
-Map<String, Long> offsets = new HashMap<>();
-switch (node) {
-case LogicalNode.Scan(StreamTable stream) -> offsets.put(stream.columns().get(stream.timeColumnIndex()).name(), 1L);
-case LogicalNode.WindowAggregate aggregate -> {
-offsets.put(aggregate.windowEnd().name(), 0L);
-if (aggregate.window().kind() != Window.Kind.CUMULATE) { offsets.put(aggregate.windowStart().name(), aggregate.window().sizeNanos()); }
-}
-case LogicalNode.Project project -> {
-Map<String, Long> inputOffsets = findTimeOffsets(project.input());
-for (NamedExpression column : project.columns()) {
-if (column.expression() instanceof ColumnReference input && inputOffsets.containsKey(input.name())) { offsets.put(column.name(), inputOffsets.get(input.name())); }
-}
-}
-// A result of an inner interval join has the later of two times.
-case LogicalNode.StreamJoin join when !join.outer() && !join.range().asOf() && join.range().getDelayNanos() > 0 -> {}
-case LogicalNode.StreamJoin join -> findTimeOffsets(join.left()).forEach((name, offsetNanos) -> offsets.put(name, offsetNanos + join.range().getDelayNanos()));
-default -> offsets.putAll(findTimeOffsets(node.getInputs().getFirst()));
-}
-return offsets;
-}
+    private static Map<String, Long> findTimeOffsets(LogicalNode node) {
+        Map<String, Long> offsets = new HashMap<>();
+        switch (node) {
+            case LogicalNode.Scan(StreamTable stream) ->
+                offsets.put(stream.columns().get(stream.timeColumnIndex()).name(), 1L);
+            case LogicalNode.WindowAggregate aggregate -> {
+                offsets.put(aggregate.windowEnd().name(), 0L);
+                if (aggregate.window().kind() != Window.Kind.CUMULATE) {
+                    offsets.put(
+                            aggregate.windowStart().name(), aggregate.window().sizeNanos());
+                }
+            }
+            case LogicalNode.Project project -> {
+                Map<String, Long> inputOffsets = findTimeOffsets(project.input());
+                for (NamedExpression column : project.columns()) {
+                    if (column.expression() instanceof ColumnReference input
+                            && inputOffsets.containsKey(input.name())) {
+                        offsets.put(column.name(), inputOffsets.get(input.name()));
+                    }
+                }
+            }
+            // A result of an inner interval join has the later of two times.
+            case LogicalNode.StreamJoin join
+            when !join.outer() && !join.range().asOf() && join.range().getDelayNanos() > 0 -> {}
+            case LogicalNode.StreamJoin join ->
+                findTimeOffsets(join.left())
+                        .forEach((name, offsetNanos) ->
+                                offsets.put(name, offsetNanos + join.range().getDelayNanos()));
+            default -> offsets.putAll(findTimeOffsets(node.getInputs().getFirst()));
+        }
+        return offsets;
+    }
 }

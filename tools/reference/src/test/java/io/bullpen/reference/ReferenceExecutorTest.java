@@ -19,6 +19,7 @@ import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReferenceExecutorTest {
     private static final StreamTable TRADES = StoredInput.parseTable("'format' = 'json'");
@@ -98,6 +101,28 @@ class ReferenceExecutorTest {
                     .as("seed %d", seed)
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM pairs | 2
+            SELECT COUNT(*) OVER (PARTITION BY name ORDER BY ts) AS n FROM (SELECT * FROM pairs UNION ALL SELECT * FROM pairs) | 2
+            SELECT COUNT(*) OVER (PARTITION BY SUBSTRING(name, 1, 1) ORDER BY ts) AS n FROM pairs | 5
+            """)
+    void selectsSourceRowsThroughJoinsOnTheResultKey(String select, int expectedRowCount) {
+        ReferenceExecutor executor = createExecutor(
+                "WITH pairs AS (SELECT l.symbol AS name, l.ts FROM trades l ASOF JOIN trades r ON l.symbol = r.symbol AND l.ts > r.ts) "
+                        + select);
+        var query = new ReferenceQuery(executor.plan(), Long.MIN_VALUE, QueryEntry.NO_END, List.of("A")::equals);
+        List<EventRow> rows = new ArrayList<>();
+        for (String symbol : List.of("A", "AB", "B", "A", "AB")) {
+            long index = rows.size();
+            rows.add(EventRow.ofSource(index, 0, index, new Object[] {symbol, BigDecimal.ONE, index}));
+        }
+
+        assertThat(InputSelection.createSelector("trades", List.of(query), Map.of())
+                        .selectRows(rows))
+                .hasSize(expectedRowCount);
     }
 
     /** Runs the query as the second of two equal ones, with one batch for each event time. */

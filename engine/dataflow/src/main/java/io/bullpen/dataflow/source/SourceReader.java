@@ -207,7 +207,7 @@ final class SourceReader {
                     context.host().getLog(),
                     new ArchiveTopic(context.host()
                             .getNamespace()
-                            .getArchiveTopic(context.id().dataflowId())),
+                            .getArchiveTopic(context.dataflow().getArchiveId())),
                     input);
             context.scope().addCloseAction(reader::close);
         }

@@ -103,8 +103,10 @@ public final class SourceArchiver {
         private CompletableFuture<Boolean> runPass() {
             Catalog catalog = control.getCatalog();
             DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
+            boolean readByPass = catalog.dataflows().values().stream()
+                    .anyMatch(pass -> pass.isSideOutputPass() && pass.getArchiveId() == dataflowId);
             if (dataflow == null) {
-                return deleteArchive();
+                return readByPass ? CompletableFuture.completedFuture(false) : deleteArchive();
             }
             refreshRetention(catalog.listStreams(dataflow));
             ClusterStatus status = control.getStatus();
@@ -120,8 +122,9 @@ public final class SourceArchiver {
             }
             ReplayMark checkpoint = status.findLatestCheckpoint(dataflow);
             return openWriter().thenCompose(archive -> {
-                CompletableFuture<Boolean> hasBacklog =
-                        archive.deleteBlocksBelow(checkpoint).thenApply(_ -> false);
+                CompletableFuture<Boolean> hasBacklog = readByPass
+                        ? CompletableFuture.completedFuture(false)
+                        : archive.deleteBlocksBelow(checkpoint).thenApply(_ -> false);
                 for (DataflowInput input : dataflow.listInputs()) {
                     hasBacklog = hasBacklog.thenCompose(earlier -> archive.copyRecords(
                                     input,

@@ -91,6 +91,7 @@ public final class StorageCollector {
     private Set<Integer> listUsedIds(Catalog catalog) {
         Set<Integer> usedIds = new TreeSet<>(catalog.dataflows().keySet());
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            usedIds.add(dataflow.getArchiveId());
             dataflow.merges().forEach(merge -> usedIds.add(merge.sourceId()));
             long checkpointNanos = status.get().findCheckpoint(dataflow).timeNanos();
             for (QueryEntry entry : catalog.listQueries(dataflow.id())) {

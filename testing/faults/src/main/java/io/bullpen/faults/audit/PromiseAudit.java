@@ -1,7 +1,5 @@
 package io.bullpen.faults.audit;
 
-import java.util.Objects;
-import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.catalog.Namespace;
@@ -20,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -49,9 +49,12 @@ public final class PromiseAudit {
     public PromiseAudit(RunHistory run) {
         this.run = run;
         SortedMap<String, SourceSummary> sources = new TreeMap<>();
-run.catalogHistory().catalog().streams().forEach((table, stream) -> sources.put(table, new SourceSummary(run, stream)));
-source = Objects.requireNonNull(sources.get(run.getStream().table().name()));
-results = new ResultTimeline(run, sources);
+        run.catalogHistory()
+                .catalog()
+                .streams()
+                .forEach((table, stream) -> sources.put(table, new SourceSummary(run, stream)));
+        source = Objects.requireNonNull(sources.get(run.getStream().table().name()));
+        results = new ResultTimeline(run, sources);
     }
 
     public List<Finding> checkPromises(boolean ignoreLatency) {
@@ -82,7 +85,8 @@ results = new ResultTimeline(run, sources);
                                 .filter(version ->
                                         !version.choices().keySplits().isEmpty())
                                 .count(),
-                        history.advanceMillis().values().stream().flatMap(times -> times.values().stream())
+                        history.advanceMillis().values().stream()
+                                .flatMap(times -> times.values().stream())
                                 .filter(timeMillis -> timeMillis < run.endMillis())
                                 .count());
     }

@@ -71,8 +71,10 @@ public final class ResultTimeline {
         ResultTimeReader reader = Objects.requireNonNull(
                 ResultTimeReader.tryCreate(query.plan(), query.format()), topic + " has no time column");
         boolean windowed = query.plan().listNodes().stream().anyMatch(LogicalNode.WindowAggregate.class::isInstance);
-        List<SourceSummary> sources = query.plan().getStreams().stream().map(table -> Objects.requireNonNull(sourcesByTable.get(table.name()))).toList();
-boolean initial = run.initialQueries().contains(query.name());
+        List<SourceSummary> sources = query.plan().getStreams().stream()
+                .map(table -> Objects.requireNonNull(sourcesByTable.get(table.name())))
+                .toList();
+        boolean initial = run.initialQueries().contains(query.name());
         Map<ByteBuffer, Long> lastNanosByKey = new HashMap<>();
         for (PartitionHistory partition : run.log().listPartitions(topic)) {
             partition.visitRecords(observation -> {
@@ -80,7 +82,10 @@ boolean initial = run.initialQueries().contains(query.name());
                 long timeNanos = reader.readWatermarkNanos(ByteSlice.of(Objects.requireNonNull(record.value())));
                 Long lastNanos = lastNanosByKey.put(
                         ByteBuffer.wrap(Objects.requireNonNullElse(record.key(), new byte[0])), timeNanos);
-                long finalityMillis = sources.stream().mapToLong(source -> source.findFinalityMillis(timeNanos)).max().orElseThrow();
+                long finalityMillis = sources.stream()
+                        .mapToLong(source -> source.findFinalityMillis(timeNanos))
+                        .max()
+                        .orElseThrow();
                 if (lastNanos != null && (timeNanos < lastNanos || (windowed && timeNanos == lastNanos))) {
                     reportViolation(topic, record, "does not follow the previous result of its key");
                 } else if (observation.arrivalMillis() < finalityMillis) {

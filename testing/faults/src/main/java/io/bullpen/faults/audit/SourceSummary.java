@@ -35,11 +35,12 @@ final class SourceSummary {
 
     SourceSummary(RunHistory run, StreamEntry stream) {
         acknowledgements = run.acknowledgements();
-        advanceMillis = run.catalogHistory().advanceMillis().getOrDefault(stream.table().name(), Map.of());
+        advanceMillis =
+                run.catalogHistory().advanceMillis().getOrDefault(stream.table().name(), Map.of());
         startMillis = run.startMillis();
         endMillis = run.endMillis();
         finalityMillis = new long[Math.toIntExact(endMillis - startMillis)];
-        
+
         List<PartitionHistory> partitions =
                 run.log().listPartitions(stream.table().topic());
         for (int index = 0; index < partitions.size(); index++) {

@@ -54,7 +54,11 @@ public record CatalogHistory(
                     queries.putAll(version.queries());
                     version.references().values().forEach(table -> changes.addAll(table.changes()));
                     long writeMillis = millisByVersion.getOrDefault(version.version(), Long.MAX_VALUE);
-                    version.streams().forEach((table, stream) -> stream.advances().forEach(advance -> advanceMillis.computeIfAbsent(table, _ -> new LinkedHashMap<>()).putIfAbsent(advance, writeMillis)));
+                    version.streams()
+                            .forEach((table, stream) -> stream.advances()
+                                    .forEach(advance -> advanceMillis
+                                            .computeIfAbsent(table, _ -> new LinkedHashMap<>())
+                                            .putIfAbsent(advance, writeMillis)));
                     version.dataflows()
                             .keySet()
                             .forEach(id -> planVersions.add(version.getPlan(id).getLatest()));

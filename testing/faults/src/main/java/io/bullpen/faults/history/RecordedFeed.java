@@ -1,6 +1,5 @@
 package io.bullpen.faults.history;
 
-import java.util.function.IntPredicate;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogAppender;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedFeed implements LogAppender {
     private static final int INVALID_RECORD_INTERVAL = 997;
     private static final int DELIVERY_TIMEOUT_MILLIS = 600_000;
-    
 
     private final KafkaClients clients;
     private final Destination destination;
@@ -77,9 +76,13 @@ public final class RecordedFeed implements LogAppender {
     }
 
     /** Discards the trades of the partitions that {@code selector} accepts, until {@link #resumePartitions}. */
-public void suspendPartitions(IntPredicate selector) { isSuspended = selector; }
+    public void suspendPartitions(IntPredicate selector) {
+        isSuspended = selector;
+    }
 
-public void resumePartitions() { isSuspended = _ -> false; }
+    public void resumePartitions() {
+        isSuspended = _ -> false;
+    }
 
     public void addPartitions(int addedCount) {
         try (Admin admin = clients.createAdmin()) {

@@ -11,7 +11,12 @@ import java.util.random.RandomGenerator;
 
 /** Injects faults into randomly chosen nodes. */
 record FaultInjector(
-        TestCluster cluster, Sandbox sandbox, RecordedFeed feed, RecordedFeed secondFeed, RandomGenerator random, Consumer<String> log) {
+        TestCluster cluster,
+        Sandbox sandbox,
+        RecordedFeed feed,
+        RecordedFeed secondFeed,
+        RandomGenerator random,
+        Consumer<String> log) {
     static final int FLAP_COUNT = 10;
 
     @FunctionalInterface
@@ -79,10 +84,13 @@ record FaultInjector(
             }
             case IDLE_PARTITION -> {
                 int idlePartition = random.nextInt(feed.getPartitionCount());
-feed.suspendPartitions(partition -> partition == idlePartition);
-yield feed::resumePartitions;
-}
-case PAUSE_SECOND_STREAM -> { secondFeed.suspendPartitions(_ -> true); yield secondFeed::resumePartitions; }
+                feed.suspendPartitions(partition -> partition == idlePartition);
+                yield feed::resumePartitions;
+            }
+            case PAUSE_SECOND_STREAM -> {
+                secondFeed.suspendPartitions(_ -> true);
+                yield secondFeed::resumePartitions;
+            }
             case FETCH_QUOTA -> new QuotaInjector(cluster, log).limitFetches();
             case PRODUCE_QUOTA -> new QuotaInjector(cluster, log).limitWrites();
             case REQUEST_QUOTA -> new QuotaInjector(cluster, log).limitRequests();

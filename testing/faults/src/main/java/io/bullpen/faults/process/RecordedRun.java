@@ -1,10 +1,10 @@
 package io.bullpen.faults.process;
 
+import io.bullpen.benchmark.ClusterClient;
+import io.bullpen.benchmark.Workload;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.benchmark.ClusterClient;
-import io.bullpen.benchmark.Workload;
 import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.environment.log.LogService;
@@ -57,9 +57,10 @@ final class RecordedRun {
     private static final Duration FINAL_WATERMARK_LEAD = Duration.ofMinutes(10);
 
     /** A stream with a quarter of the rate and no idle timeout, which only joins and unions read. */
-private static final Destination SECOND_STREAM = Destination.of("venue_trades", 3, Layout.SCATTERED, DataFormat.AVRO);
+    private static final Destination SECOND_STREAM =
+            Destination.of("venue_trades", 3, Layout.SCATTERED, DataFormat.AVRO);
 
-private final FaultTestOptions options;
+    private final FaultTestOptions options;
     private final TestCluster cluster;
     private final Sandbox sandbox;
     private final Workload workload;
@@ -88,10 +89,10 @@ private final FaultTestOptions options;
     RunHistory recordHistory(Path historyDirectory) throws IOException, InterruptedException, SQLException {
         LogHistory history = new LogHistory(Files.createDirectories(historyDirectory));
         try (LogService log = new KafkaLogService(cluster.getBootstrapServers(), Map.of());
-                ClusterObserver observer =
-                        new ClusterObserver(cluster, options.replicaCount, Set.of(destination.topic(), SECOND_STREAM.topic()), history)) {
+                ClusterObserver observer = new ClusterObserver(
+                        cluster, options.replicaCount, Set.of(destination.topic(), SECOND_STREAM.topic()), history)) {
             Generator.createTopic(log, destination, Map.of());
-Generator.createTopic(log, SECOND_STREAM, Map.of());
+            Generator.createTopic(log, SECOND_STREAM, Map.of());
             observer.awaitCondition("a leader", cluster::hasLeader);
             Set<String> queries = createQueries();
             observer.awaitHealthyBrokers();
@@ -105,7 +106,13 @@ Generator.createTopic(log, SECOND_STREAM, Map.of());
             printProgress("the feed has ended, with %d aborted transactions".formatted(feed.getAbortedCount()));
 
             try (Connection connection = openConnection()) {
-                for (StreamEntry stream : CatalogLog.readCatalog(log, Namespace.DEFAULT).join().streams().values()) { new ClusterClient(() -> connection).advanceWatermark(stream.table(), end.plus(FINAL_WATERMARK_LEAD)); }
+                for (StreamEntry stream : CatalogLog.readCatalog(log, Namespace.DEFAULT)
+                        .join()
+                        .streams()
+                        .values()) {
+                    new ClusterClient(() -> connection)
+                            .advanceWatermark(stream.table(), end.plus(FINAL_WATERMARK_LEAD));
+                }
             }
             observer.awaitCommittedTime(end.plus(FINAL_WATERMARK_LEAD));
             observer.awaitHealthyBrokers();
@@ -151,9 +158,9 @@ Generator.createTopic(log, SECOND_STREAM, Map.of());
                     CREATE QUERY division_errors AS
                     SELECT trade_time, 1000 / (quantity - 7) AS quotient FROM trades WHERE quantity < 10"""));
             client.executeStatements(workload.queryStatements());
-client.executeStatements(List.of(
-workload.tableStatements().getFirst().replace("trades", SECOND_STREAM.topic()),
-"ALTER TABLE venue_trades SET ('idle-timeout' = 'off')",
+            client.executeStatements(List.of(
+                    workload.tableStatements().getFirst().replace("trades", SECOND_STREAM.topic()),
+                    "ALTER TABLE venue_trades SET ('idle-timeout' = 'off')",
                     """
                     CREATE QUERY price_differences AS
                     SELECT t.trade_time, t.price - v.price AS difference FROM trades t ASOF LEFT JOIN venue_trades v
@@ -173,23 +180,30 @@ workload.tableStatements().getFirst().replace("trades", SECOND_STREAM.topic()),
     private List<FaultInterval> runUnderLoad(RecordedFeed feed, ClusterObserver observer, long startMillis)
             throws IOException, InterruptedException {
         RecordedFeed secondFeed = new RecordedFeed(new KafkaClients(cluster.getBootstrapServers()), SECOND_STREAM);
-List<Generator> generators = List.of(
-Generator.start(buildFeedOptions(options.seed, options.rate, destination), () -> CompletableFuture.completedFuture(feed)),
-Generator.start(buildFeedOptions(~options.seed, Math.ceilDiv(options.rate, 4), SECOND_STREAM), () -> CompletableFuture.completedFuture(secondFeed)));
+        List<Generator> generators = List.of(
+                Generator.start(
+                        buildFeedOptions(options.seed, options.rate, destination),
+                        () -> CompletableFuture.completedFuture(feed)),
+                Generator.start(
+                        buildFeedOptions(~options.seed, Math.ceilDiv(options.rate, 4), SECOND_STREAM),
+                        () -> CompletableFuture.completedFuture(secondFeed)));
         for (String url : cluster.listSqlUrls()) {
             clients.add(new StatementClient(url, "client" + clients.size(), symbols, random.split()));
         }
-        FaultInjector injector = new FaultInjector(cluster, sandbox, feed, secondFeed, random, RecordedRun::printProgress);
+        FaultInjector injector =
+                new FaultInjector(cluster, sandbox, feed, secondFeed, random, RecordedRun::printProgress);
         List<FaultInterval> intervals = new FaultSchedule(options, injector, observer, clients).runFaults(startMillis);
         clients.forEach(StatementClient::close);
-        generators.forEach(Generator::close); generators.forEach(generator -> generator.getCompletion().join());
+        generators.forEach(Generator::close);
+        generators.forEach(generator -> generator.getCompletion().join());
         return intervals;
     }
 
     private FeedOptions buildFeedOptions(long seed, long rate, Destination target) {
         Disorder usual = Disorder.DEFAULT;
         return new FeedOptions(
-                seed, Schedule.ofPaced(rate, Duration.ofDays(1)),
+                seed,
+                Schedule.ofPaced(rate, Duration.ofDays(1)),
                 new SymbolMix(symbols, SymbolMix.DEFAULT_ZIPF_EXPONENT, HOT_SHARE, HOT_INTERVAL),
                 TradeModel.DEFAULT,
                 new Disorder(
@@ -199,7 +213,8 @@ Generator.start(buildFeedOptions(~options.seed, Math.ceilDiv(options.rate, 4), S
                         usual.minLateDelay(),
                         usual.maxLateDelay(),
                         usual.allowedLateness()),
-                target, Sharding.ofThreads(1));
+                target,
+                Sharding.ofThreads(1));
     }
 
     private Connection openConnection() {

@@ -104,6 +104,23 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
+    void takesTheLateRecordsOfARemovedJoinFromItsArchive() {
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runBothFeeds(3000);
+        simulator.runFor(10_000);
+        log.expireRecords("events");
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
+        appendEvent(0, 60_000);
+        runFeed(5000);
+
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertThat(log.listOffsets("bullpen.archive.2")).isEmpty();
+    }
+
+    @Test
     void advancesAnIdleStreamThatHasNeverHadARecord() {
         execute("ALTER TABLE quotes SET ('idle-timeout' = '1 s')");
         runFeed(8000);
