@@ -30,7 +30,7 @@ public final class RecordClassifier {
     private final int timeColumnIndex;
     private final @Nullable SourcePartitioning partitioning;
     private final boolean usesLogTimestamp;
-    private final boolean usesRegistry;
+    private final boolean usesRegistry; private final boolean hasArrays;
     private final long maxFutureSkewNanos;
     private SchemaHistory history;
     private RecordDecoder decoder;
@@ -68,7 +68,7 @@ public final class RecordClassifier {
         history = stream.schemaHistory();
         decoder = new RecordDecoder(table, history);
         timeColumnIndex = table.timeColumnIndex();
-        partitioning = table.partitioning();
+        partitioning = table.partitioning(); hasArrays = table.hasArrays();
         usesRegistry = table.format().usesRegistry();
         setHistory(history);
         usesLogTimestamp = table.maxFutureSkewNanos() != null;
@@ -156,7 +156,32 @@ public final class RecordClassifier {
         return kind == Kind.ROW ? checkLogTimestamp(record, kind) : kind;
     }
 
-    /** Returns the number of rows that the last record occupies. */
+    /**
+ * Moves the cursor past at most {@code maxCount} of the first decoded records, and returns their number. Each is a
+ * small {@code ROW} of one row, whose time is not capped and whose offset follows its predecessor's.
+ */
+int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+    if (hasArrays || hasLateSchema) {
+        return 0;
+    }
+    long[] times = columns[timeColumnIndex].getWords();
+    long firstOffset = record.getOffset();
+    long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
+    int validCount = countValidRows(partition, columns, firstRow, maxCount);
+    for (int index = 0; index < validCount; index++, record.advance()) {
+        if (Integer.compareUnsigned(record.getValueLength(), RowBuffer.BYTES_PER_WEIGHT) >= 0
+                || record.getOffset() != firstOffset + index
+                || (usesLogTimestamp && times[firstRow + index] > getLogNanos(record) + maxLeadNanos)) {
+            return index;
+        }
+    }
+    return validCount;
+}
+
+/** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */
+void skipRecords(int count) { nextIndex += count; }
+
+/** Returns the number of rows that the last record occupies. */
     public int getRowCount() {
         return rowCount;
     }
@@ -181,7 +206,15 @@ public final class RecordClassifier {
         return detail;
     }
 
-    private Kind checkRow(int partition, Vector[] columns, int row) {
+    private int countValidRows(int partition, Vector[] columns, int firstRow, int maxCount) {
+    int count = 0;
+    while (count < maxCount && decoder.getProblem(count) == null && checkRow(partition, columns, firstRow + count) == Kind.ROW) {
+        count++;
+    }
+    return count;
+}
+
+private Kind checkRow(int partition, Vector[] columns, int row) {
         if (columns[timeColumnIndex].getMark(row) != Vector.PRESENT) {
             return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
         }
@@ -224,8 +257,7 @@ public final class RecordClassifier {
         if (!usesLogTimestamp) {
             return kind;
         }
-        long logNanos =
-                Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+        long logNanos = getLogNanos(record);
         if (timeNanos > logNanos && timeNanos - maxFutureSkewNanos > logNanos) {
             return rejectRecord(
                     Kind.FUTURE_TIMESTAMP,
@@ -236,7 +268,9 @@ public final class RecordClassifier {
         return kind;
     }
 
-    Kind rejectRecord(Kind kind, String problem) {
+    private static long getLogNanos(RecordCursor record) { return Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI; }
+
+Kind rejectRecord(Kind kind, String problem) {
         detail = problem;
         return kind;
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBuffer implements AutoCloseable {
     /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
-    private static final int BYTES_PER_WEIGHT = 256;
+    static final int BYTES_PER_WEIGHT = 256;
 
     /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
     private static final int MAX_CHUNK_ROWS = 4096;
@@ -110,7 +110,17 @@ public final class RowBuffer implements AutoCloseable {
         }
     }
 
-    /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
+    /** Keeps the next {@code count} decoded rows, which have consecutive sequences, no extra weight, and do not fill the chunk. */
+void acceptRows(int count, long firstSequence) {
+    int firstSampledRow = openChunk.getRowCount() + sampleStride - weightSinceSample - 1;
+    openChunk.acceptRows(count, firstSequence, fixedRowBytes);
+    for (int row = firstSampledRow; row < openChunk.getRowCount(); row += sampleStride) {
+        samples.put(openChunk.getPosition(row), 1);
+    }
+    weightSinceSample = (weightSinceSample + count) % sampleStride;
+}
+
+/** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     public Position findLimit(int rowCount) {
         int remainingStrides = Math.max(1, rowCount / sampleStride);
         for (Map.Entry<Position, Integer> sample : samples.entrySet()) {
