@@ -10,9 +10,6 @@ import io.bullpen.data.Vector;
  * length field holds the offset of the value's first field.
  */
 public final class RecordPrefixes {
-    /** Up to this length, copying a fixed number of words is faster than a call. */
-    private static final int SHORT_BYTES = 4 * Long.BYTES;
-
     final ByteWriter[] targets = {new ByteWriter()};
 
     /** A bound on the bytes that {@link #copyPrefix} writes. */
@@ -34,25 +31,13 @@ public final class RecordPrefixes {
     }
 
     void finishBatch(int maxPrefixBytes) {
-        maxBytes = Math.max(maxPrefixBytes, SHORT_BYTES);
-        array = targets[0].reserve(SHORT_BYTES);
+        maxBytes = maxPrefixBytes + ByteWriter.COPY_PADDING_BYTES;
+        array = targets[0].reserve(ByteWriter.COPY_PADDING_BYTES);
     }
 
     /** Starts a record with the prefix of {@code row}, and returns the index after it. */
     int copyPrefix(byte[] bytes, int start, int row) {
-        byte[] source = array;
-        int offset = offsets[row];
-        int length = offsets[row + 1] - offset;
-        if (length > SHORT_BYTES) {
-            System.arraycopy(source, offset, bytes, start, length);
-        } else {
-            ByteWriter.putLong(bytes, start + 24, ByteReader.getLong(source, offset + 24));
-            ByteWriter.putLong(bytes, start, ByteReader.getLong(source, offset));
-            // The two outer words imply the range checks of these.
-            ByteWriter.putLong(bytes, start + 8, ByteReader.getLong(source, offset + 8));
-            ByteWriter.putLong(bytes, start + 16, ByteReader.getLong(source, offset + 16));
-        }
-        return start + length;
+        return ByteWriter.copyPadded(array, offsets[row], bytes, start, offsets[row + 1] - offsets[row]);
     }
 
     /** Returns the index of the value's first field in the record at {@code start}, if it has the prefix of {@code row}. */

@@ -7,7 +7,10 @@ public final class ByteWriter {
     public static final int MAX_VARINT_BYTES = 10;
     public static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
-    private final int maxCapacity;
+    /** {@link #copyPadded} copies a multiple of this size. */
+public static final int COPY_PADDING_BYTES = 4 * Long.BYTES;
+
+private final int maxCapacity; private final ArrayPool pool;
     private byte[] array;
     private int length;
 
@@ -29,9 +32,12 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity, int maxCapacity) {
-        this.maxCapacity = maxCapacity;
-        array = new byte[capacity];
-    }
+        this(capacity, maxCapacity, ArrayPool.NONE); }
+
+/** Creates a writer that takes its arrays from {@code pool}. When it grows, its earlier slices become invalid. */
+public ByteWriter(ArrayPool pool) { this(0, MAX_CAPACITY, pool); }
+
+private ByteWriter(int capacity, int maxCapacity, ArrayPool pool) { this.maxCapacity = maxCapacity; this.pool = pool; array = new byte[capacity]; }
 
     public static void putInt(byte[] target, int index, int value) {
         ByteReader.INTS.set(target, index, value);
@@ -74,7 +80,25 @@ public final class ByteWriter {
         return index + (highestBit >>> 3) + 1;
     }
 
-    /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
+    /**
+ * Copies a range whose length varies a little between calls, and returns the index after the copy. It may change the
+ * {@link #COPY_PADDING_BYTES} from there, because an exact copy would mispredict its branches.
+ */
+public static int copyPadded(byte[] source, int start, byte[] target, int index, int length) {
+    if (length > COPY_PADDING_BYTES || start > source.length - COPY_PADDING_BYTES) {
+        int paddedLength = (length + COPY_PADDING_BYTES - 1) & -COPY_PADDING_BYTES;
+        System.arraycopy(source, start, target, index, Math.min(paddedLength, source.length - start));
+    } else {
+        putLong(target, index + 24, ByteReader.getLong(source, start + 24));
+        putLong(target, index, ByteReader.getLong(source, start));
+        // The two outer words imply the range checks of these.
+        putLong(target, index + 8, ByteReader.getLong(source, start + 8));
+        putLong(target, index + 16, ByteReader.getLong(source, start + 16));
+    }
+    return index + length;
+}
+
+/** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - length) {
             growArray((long) length + byteCount);
@@ -137,6 +161,6 @@ public final class ByteWriter {
         if (minCapacity > maxCapacity) {
             throw new CapacityException(minCapacity, maxCapacity);
         }
-        array = Arrays.copyOf(array, Math.clamp(2L * array.length, (int) minCapacity, maxCapacity));
+        array = pool.resizeArray(array, length, Math.clamp(2L * array.length, (int) minCapacity, maxCapacity));
     }
 }

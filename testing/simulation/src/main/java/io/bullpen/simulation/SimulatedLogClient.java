@@ -247,14 +247,11 @@ final class SimulatedLogClient implements LogService {
         }
 
         @Override
-        public CompletableFuture<?> append(List<RecordChunk> chunks) {
-            return sendRequest(() -> appendChunks(chunks));
-        }
+        public CompletableFuture<?> append(List<RecordChunk> chunks) { List<RecordChunk> copies = copyChunks(chunks); return sendRequest(() -> appendChunks(copies)); }
 
         @Override
         public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
-            return awaitThrottle(getThrottleMillis())
-                    .thenCompose(_ -> writeTransaction(chunks))
+            List<RecordChunk> copies = copyChunks(chunks); return awaitThrottle(getThrottleMillis()).thenCompose(_ -> writeTransaction(copies))
                     .whenComplete(
                             (_, _) -> throttleEndMillis = simulator.getElapsedMillis() + log.drawThrottleMillis());
         }
@@ -279,7 +276,9 @@ final class SimulatedLogClient implements LogService {
         @Override
         public void close() {}
 
-        private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
+        private static List<RecordChunk> copyChunks(List<RecordChunk> chunks) { return chunks.stream().map(chunk -> new RecordChunk(chunk.partition(), ByteSlice.of(chunk.records().copyBytes()))).toList(); }
+
+private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
             Map<LogPartition, OffsetRange> offsets = new HashMap<>();
             for (RecordChunk chunk : chunks) {
                 offsets.merge(

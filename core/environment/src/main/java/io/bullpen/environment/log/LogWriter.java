@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Writes transactions, one at a time. */
+/** Writes transactions, one at a time. It copies the bytes of the chunks before a call returns. */
 public interface LogWriter extends AutoCloseable {
     /** Appends {@code chunks} to a transaction that is too large for one call. The next {@link #commit} ends it. */
     CompletableFuture<?> append(List<RecordChunk> chunks);

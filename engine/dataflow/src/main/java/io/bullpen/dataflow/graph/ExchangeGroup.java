@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -28,7 +29,7 @@ final class ExchangeGroup implements StageLink {
     private final BitSet receivers = new BitSet();
 
     ExchangeGroup(int taskCount) {
-        buffers = Stream.generate(OutgoingBuffer::new).limit(taskCount).toList();
+        buffers = Stream.generate(() -> new OutgoingBuffer(ArrayPool.NONE)).limit(taskCount).toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -8,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 final class OutgoingBuffer {
     private static final int SLACK_BYTES = 256;
 
-    private @Nullable ByteWriter writer;
-    private int previousLength;
+    private final ArrayPool pool; private @Nullable ByteWriter writer; private int previousLength;
+
+OutgoingBuffer(ArrayPool pool) { this.pool = pool; }
 
     ByteWriter getWriter() {
         if (writer == null) {
-            writer = new ByteWriter(previousLength + previousLength / 8 + SLACK_BYTES);
+            writer = new ByteWriter(pool); writer.reserve(previousLength + previousLength / 8 + SLACK_BYTES);
         }
         return writer;
     }
@@ -26,6 +28,6 @@ final class OutgoingBuffer {
         writer = null;
         previousLength = bytes.length();
         // The caller budgets memory by length, so a short step must not pin an array that was sized for a long one.
-        return bytes.length() < bytes.array().length / 4 ? ByteSlice.of(bytes.copyBytes()) : bytes;
+        return bytes.length() < bytes.array().length / 4 ? new ByteSlice(pool.resizeArray(bytes.array(), bytes.length(), bytes.length()), 0, bytes.length()) : bytes;
     }
 }

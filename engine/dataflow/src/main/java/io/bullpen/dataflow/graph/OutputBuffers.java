@@ -22,7 +22,7 @@ final class OutputBuffers {
         this.collector = collector;
         this.queryId = queryId;
         this.firstOutput = firstOutput;
-        buffers = Stream.generate(OutgoingBuffer::new).limit(outputCount).toList();
+        buffers = Stream.generate(collector::createBuffer).limit(outputCount).toList();
         writers = new ByteWriter[outputCount];
         rowCounts = new int[outputCount];
     }

@@ -25,7 +25,9 @@ final class OutputCollector {
         maxOpenBytes = store.getReservation().getThreadShareBytes() / OPEN_DIVISOR;
     }
 
-    void addOpenOutput(OutputBuffers output) {
+    OutgoingBuffer createBuffer() { return new OutgoingBuffer(store.getArrayPool()); }
+
+void addOpenOutput(OutputBuffers output) {
         openOutputs.add(output);
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.memory;
 
+import io.bullpen.data.ArrayPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -8,7 +9,10 @@ public final class MemoryAccount {
     /** A task tells the others about its changes once they reach this fraction of its thread's share. */
     private static final int PUBLICATION_DIVISOR = 256;
 
-    private final long threadShareBytes;
+    /** The free arrays for results may take this fraction of the limit, in addition to it. */
+private static final int POOL_DIVISOR = 8;
+
+private final ArrayPool arrayPool; private final long threadShareBytes;
     private final long limitBytes;
     private final AtomicLong publishedTotalBytes = new AtomicLong();
     private final AtomicLong totalPeakBytes = new AtomicLong();
@@ -19,8 +23,9 @@ public final class MemoryAccount {
 
     public MemoryAccount(long threadShareBytes, int threadCount) {
         this.threadShareBytes = threadShareBytes;
-        limitBytes = threadShareBytes * threadCount;
-    }
+        limitBytes = threadShareBytes * threadCount; arrayPool = new ArrayPool(limitBytes / POOL_DIVISOR); }
+
+ArrayPool getArrayPool() { return arrayPool; }
 
     /**
      * Lowers the limit by what the heap holds beyond the reservations, until the next call.

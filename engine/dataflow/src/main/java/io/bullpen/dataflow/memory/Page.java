@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.memory;
 
+import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +16,20 @@ public abstract class Page {
 
     /** Returns a page for {@code bytes} that belongs to no account. */
     public static Page of(ByteSlice bytes) {
-        return new MemoryPage(bytes, () -> {});
+        return new MemoryPage(bytes, ArrayPool.NONE, () -> {});
     }
 
     public final int getLength() {
         return length;
     }
 
-    /** Returns the contents, which the caller must not change. */
+    /** Returns the contents, which the caller must neither change nor use after the release. */
     public final ByteSlice readBytes() {
         return readBytes(0, length);
     }
 
-    /** Returns the contents, and releases the caller's reference. */
-    public final ByteSlice takeBytes() {
+    /** Returns the contents, which stay valid, and releases the caller's reference. */
+ public ByteSlice takeBytes() {
         ByteSlice bytes = readBytes();
         release();
         return bytes;
@@ -54,11 +55,13 @@ public abstract class Page {
         private final Runnable freeListener;
         private @Nullable ByteSlice bytes;
 
-        MemoryPage(ByteSlice bytes, Runnable freeListener) {
-            super(bytes.length());
+        private ArrayPool pool;
+
+MemoryPage(ByteSlice bytes, ArrayPool pool, Runnable freeListener) { super(bytes.length()); this.pool = pool;
             this.bytes = bytes;
-            this.freeListener = freeListener;
-        }
+            this.freeListener = freeListener; }
+
+@Override public ByteSlice takeBytes() { pool = ArrayPool.NONE; return super.takeBytes(); }
 
         @Override
         ByteSlice readBytes(int start, int byteCount) {
@@ -68,8 +71,7 @@ public abstract class Page {
 
         @Override
         void freeBytes() {
-            bytes = null;
-            freeListener.run();
+            pool.releaseArray(Objects.requireNonNull(bytes).array()); bytes = null; freeListener.run();
         }
     }
 }

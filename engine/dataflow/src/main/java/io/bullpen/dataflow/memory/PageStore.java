@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.memory;
 
+import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ public final class PageStore implements AutoCloseable {
     private static final int OVERDRAFT_DIVISOR = 2;
 
     private final MemoryAccount.Reservation reservation;
-    private final DiskAccount disk;
+    private final ArrayPool arrayPool; private final DiskAccount disk;
     private final long guaranteedBytes;
     private @Nullable PageFile file;
     private long memoryBytes;
@@ -24,7 +25,7 @@ public final class PageStore implements AutoCloseable {
 
     public PageStore(MemoryAccount memory, DiskAccount disk) {
         this.disk = disk;
-        reservation = memory.openReservation();
+        reservation = memory.openReservation(); arrayPool = memory.getArrayPool();
         guaranteedBytes = reservation.getThreadShareBytes() / GUARANTEED_DIVISOR;
     }
 
@@ -38,7 +39,10 @@ public final class PageStore implements AutoCloseable {
         return reservation;
     }
 
-    /** Returns a thread's share of the disk's capacity. */
+    /** Returns the pool to which {@link #addSlice} returns arrays. */
+public ArrayPool getArrayPool() { return arrayPool; }
+
+/** Returns a thread's share of the disk's capacity. */
     public long measureDiskShareBytes() {
         return disk.measureThreadShareBytes();
     }
@@ -49,18 +53,21 @@ public final class PageStore implements AutoCloseable {
 
     /** Takes ownership of {@code bytes}, which are needed soon. They stay in memory if the account has room. */
     public Page addPage(ByteSlice bytes) {
-        return placeBytes(bytes, bytes.array().length);
+        return placeBytes(bytes, bytes.array().length, ArrayPool.NONE);
     }
 
-    /** Is {@link #addPage(ByteSlice)} for one of several slices that fill an array, such as a message. */
+    /**
+ * Is {@link #addPage(ByteSlice)} for a slice of a message. One that starts its array, without a header before it, must be
+ * the only reference to that array, which is reused once the page is released.
+ */
     public Page addSlice(ByteSlice bytes) {
-        return placeBytes(bytes, bytes.length());
+        return placeBytes(bytes, bytes.length(), bytes.offset() == 0 ? arrayPool : ArrayPool.NONE);
     }
 
-    private Page placeBytes(ByteSlice bytes, int capacity) {
+    private Page placeBytes(ByteSlice bytes, int capacity, ArrayPool pool) {
         boolean granted =
                 memoryBytes + capacity <= guaranteedBytes || reservation.getFreeBytes() >= capacity + guaranteedBytes;
-        return granted ? createMemoryPage(bytes, capacity) : addColdPage(bytes);
+        return granted ? createMemoryPage(bytes, capacity, pool) : addColdPage(bytes);
     }
 
     /**
@@ -83,7 +90,7 @@ public final class PageStore implements AutoCloseable {
                     "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
                             .formatted(disk.getDirectory(), bytes.length())));
         }
-        return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length());
+        return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length(), ArrayPool.NONE);
     }
 
     @Override
@@ -99,9 +106,9 @@ public final class PageStore implements AutoCloseable {
         }
     }
 
-    private Page createMemoryPage(ByteSlice bytes, int capacity) {
+    private Page createMemoryPage(ByteSlice bytes, int capacity, ArrayPool pool) {
         addMemoryBytes(capacity);
-        return new Page.MemoryPage(bytes, () -> addMemoryBytes(-capacity));
+        return new Page.MemoryPage(bytes, pool, () -> addMemoryBytes(-capacity));
     }
 
     private Page createDiskPage(ByteSlice bytes) throws IOException {

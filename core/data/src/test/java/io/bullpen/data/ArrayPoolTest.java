@@ -1,0 +1,35 @@
+package io.bullpen.data;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ArrayPoolTest {
+    private final ArrayPool pool = new ArrayPool(10_000);
+
+    @Test
+    void reusesTheArrayThatAWriterOutgrew() {
+        ByteWriter writer = new ByteWriter(pool);
+        byte[] first = writer.reserve(1500);
+        writer.writeLong(42);
+
+        assertThat(writer.reserve(3000)).hasSize(4096);
+        assertThat(new ByteReader(writer.toSlice()).readLong()).isEqualTo(42);
+        assertThat(acquireArray(1025)).isSameAs(first);
+        assertThat(acquireArray(1025)).isNotSameAs(first);
+    }
+
+    @Test
+    void discardsTheLengthThatTakesMostMemoryWhenFull() {
+        byte[] large = new byte[8192];
+        byte[] small = new byte[2048];
+        pool.releaseArray(large);
+        pool.releaseArray(small);
+
+        assertThat(acquireArray(8192)).isNotSameAs(large);
+        assertThat(acquireArray(2048)).isSameAs(small);
+    }
+
+    private byte[] acquireArray(int capacity) {
+        return new ByteWriter(pool).reserve(capacity);
+    }
+}
