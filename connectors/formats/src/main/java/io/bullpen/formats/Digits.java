@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import java.util.stream.IntStream;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
@@ -12,7 +13,10 @@ public final class Digits {
 
     private static final long GROUP = 100_000_000;
 
-    private Digits() {}
+    /** The text of each value below 10^4. Two loads have half the latency of computing eight digits. */
+private static final int[] FOUR_DIGITS = IntStream.range(0, 10_000).map(value -> (int) (Utf8.LOW_BITS * '0') | (value / 1000) | ((value / 100 % 10) << 8) | ((value / 10 % 10) << 16) | ((value % 10) << 24)).toArray();
+
+private Digits() {}
 
     /** Returns how many of the low bytes of {@code word} are ASCII digits. */
     static int countLeadingDigits(long word) {
@@ -61,14 +65,10 @@ public final class Digits {
         return index + width;
     }
 
-    /** Splits a value below 10^8 into lanes of 4, 2 and 1 digits, dividing all lanes with one multiplication. */
+    /** Returns the eight digits of a value below 10^8. The multiplication divides it by 10^4. */
     private static long formatGroup(long value) {
-        long leading = (value * 109_951_163) >>> 40;
-        long quads = leading | ((value - leading * 10_000) << 32);
-        long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
-        long pairs = hundreds | ((quads - hundreds * 100) << 16);
-        long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-        return tens | ((pairs - tens * 10) << 8) | (Utf8.LOW_BITS * '0');
+        int leading = (int) ((value * 109_951_163) >>> 40);
+        return FOUR_DIGITS[leading] | ((long) FOUR_DIGITS[(int) value - leading * 10_000] << Integer.SIZE);
     }
 
     /** Writes the decimal with the unscaled {@code value}, which is not {@code Long.MIN_VALUE}. */
@@ -81,7 +81,7 @@ public final class Digits {
 
     /** Writes a point before the last {@code scale} digits. Divides only by a constant, which is a multiplication. */
     private static int putWithPoint(byte[] target, int index, long magnitude, int scale) {
-        long leading = magnitude / GROUP;
+        long leading = magnitude < GROUP ? 0 : magnitude / GROUP;
         long lastDigits = formatGroup(magnitude - leading * GROUP);
         if (scale >= Long.BYTES) {
             return putGroup(target, putWithPoint(target, index, leading, scale - Long.BYTES), lastDigits, Long.BYTES);

@@ -13,14 +13,14 @@ public final class TimestampFormatter {
     private static final int SECOND_LENGTH = "yyyy-MM-ddTHH:mm:ss".length();
 
     private final int precision;
-    private final int resolutionNanos;
+    
     private final byte[] text = new byte[4 * Long.BYTES];
     private long cachedSecond = Long.MIN_VALUE;
     private long cachedDay = Long.MIN_VALUE;
 
     public TimestampFormatter(SqlType type) {
         precision = type.precision();
-        resolutionNanos = (int) type.getResolutionNanos();
+        
     }
 
     /** Returns the index after the timestamp, and may change the 7 bytes from there. */
@@ -38,8 +38,10 @@ public final class TimestampFormatter {
         ByteWriter.putInt(target, index + 2 * Long.BYTES, ByteReader.getInt(text, 2 * Long.BYTES));
         int end = index + SECOND_LENGTH;
         if (precision > 0) {
-            end = putField(
-                    target, end, '.', (int) (epochNanos - second * NANOS_PER_SECOND) / resolutionNanos, precision);
+            // Writing all nine digits saves a division by the resolution.
+int nanoOfSecond = (int) (epochNanos - second * NANOS_PER_SECOND);
+target[putField(target, end, '.', nanoOfSecond / 10, Long.BYTES)] = (byte) ('0' + nanoOfSecond % 10);
+end += 1 + precision;
         }
         target[end] = 'Z';
         return end + 1;
