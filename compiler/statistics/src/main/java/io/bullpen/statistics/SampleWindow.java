@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,10 @@ public final class SampleWindow implements RecentRows {
     private final Deque<SampledRow> rows = new ArrayDeque<>();
     private SampleInterval openInterval;
 
+// The leader asks several times per interval, so these are kept until the next one closes.
+private final Map<Integer, FrequentItemsSketch<Optional<Object>>> mergedSketches = new HashMap<>();
+private @Nullable Map<Integer, Double> partitionShares;
+
     public SampleWindow(StreamTable table) {
         this.table = table;
         distinctStrings = new DistinctStringCounter(table);
@@ -53,7 +58,7 @@ public final class SampleWindow implements RecentRows {
         if (openInterval.getSampledCount() == 0) {
             return false;
         }
-        recentIntervals.addLast(openInterval);
+        mergedSketches.clear(); partitionShares = null; recentIntervals.addLast(openInterval);
         rows.addAll(openInterval.listRows());
         retainLast(recentIntervals, RECENT_INTERVAL_COUNT);
         retainLast(rows, StreamSample.TARGET_ROW_COUNT);
@@ -70,8 +75,7 @@ public final class SampleWindow implements RecentRows {
 
     @Override
     public List<KeySplit.SplitKey> listFrequentValues(int columnIndex, double minShare) {
-        FrequentItemsSketch<Optional<Object>> merged = SampleInterval.createSketch();
-        recentIntervals.forEach(interval -> merged.merge(interval.getSketch(columnIndex)));
+        FrequentItemsSketch<Optional<Object>> merged = mergedSketches.computeIfAbsent(columnIndex, this::mergeSketches);
         double totalWeight = (double) merged.getStreamLength();
         return Arrays.stream(
                         merged.getFrequentItems((long) Math.ceil(minShare * totalWeight), ErrorType.NO_FALSE_NEGATIVES))
@@ -104,17 +108,16 @@ public final class SampleWindow implements RecentRows {
     /** Uses all retained rows, because a late report would halve the share of its reader in two intervals. */
     @Override
     public Map<Integer, Double> findPartitionShares() {
-        return rows.stream()
-                .collect(Collectors.groupingBy(
-                        row -> Position.getPartition(row.sequence()),
-                        Collectors.summingDouble(_ -> 1.0 / rows.size())));
+        if (partitionShares == null) { partitionShares = Collections.unmodifiableMap(rows.stream().collect(Collectors.groupingBy(row -> Position.getPartition(row.sequence()), Collectors.summingDouble(_ -> 1.0 / rows.size())))); } return partitionShares;
     }
 
     public StreamSample createSample() {
         return new StreamSample(table, List.copyOf(rows), distinctStrings.estimateCounts());
     }
 
-    private static void retainLast(Deque<?> elements, int count) {
+    private FrequentItemsSketch<Optional<Object>> mergeSketches(int columnIndex) { FrequentItemsSketch<Optional<Object>> merged = SampleInterval.createSketch(); recentIntervals.forEach(interval -> merged.merge(interval.getSketch(columnIndex))); return merged; }
+
+private static void retainLast(Deque<?> elements, int count) {
         while (elements.size() > count) {
             elements.removeFirst();
         }
