@@ -62,16 +62,16 @@ public final class RowSampler {
     }
 
     /** Counts {@code count} rows with consecutive sequences, and samples those that are due. */
-public void sampleRows(Vector[] columns, int firstRow, int count, long firstSequence) {
-    int countedRows = 0;
-    while (remainingGap <= count - countedRows) {
-        countedRows += (int) remainingGap;
-        sampleRow(columns, firstRow + countedRows - 1, firstSequence + countedRows - 1);
+    public void sampleRows(Vector[] columns, int firstRow, int count, long firstSequence) {
+        int countedRows = 0;
+        while (remainingGap <= count - countedRows) {
+            countedRows += (int) remainingGap;
+            sampleRow(columns, firstRow + countedRows - 1, firstSequence + countedRows - 1);
+        }
+        remainingGap -= count - countedRows;
     }
-    remainingGap -= count - countedRows;
-}
 
-public void sampleRow(Vector[] columns, int row, long sequence) {
+    public void sampleRow(Vector[] columns, int row, long sequence) {
         rows.add(encodeRow(columns, row, sequence));
         distinctStrings.addNewStrings(columns);
         if (rows.size() == 2 * targetCount) {

@@ -33,9 +33,9 @@ public final class SampleWindow implements RecentRows {
     private final Deque<SampledRow> rows = new ArrayDeque<>();
     private SampleInterval openInterval;
 
-// The leader asks several times per interval, so these are kept until the next one closes.
-private final Map<Integer, FrequentItemsSketch<Optional<Object>>> mergedSketches = new HashMap<>();
-private @Nullable Map<Integer, Double> partitionShares;
+    // The leader asks several times per interval, so these are kept until the next one closes.
+    private final Map<Integer, FrequentItemsSketch<Optional<Object>>> mergedSketches = new HashMap<>();
+    private @Nullable Map<Integer, Double> partitionShares;
 
     public SampleWindow(StreamTable table) {
         this.table = table;
@@ -58,7 +58,9 @@ private @Nullable Map<Integer, Double> partitionShares;
         if (openInterval.getSampledCount() == 0) {
             return false;
         }
-        mergedSketches.clear(); partitionShares = null; recentIntervals.addLast(openInterval);
+        mergedSketches.clear();
+        partitionShares = null;
+        recentIntervals.addLast(openInterval);
         rows.addAll(openInterval.listRows());
         retainLast(recentIntervals, RECENT_INTERVAL_COUNT);
         retainLast(rows, StreamSample.TARGET_ROW_COUNT);
@@ -108,16 +110,26 @@ private @Nullable Map<Integer, Double> partitionShares;
     /** Uses all retained rows, because a late report would halve the share of its reader in two intervals. */
     @Override
     public Map<Integer, Double> findPartitionShares() {
-        if (partitionShares == null) { partitionShares = Collections.unmodifiableMap(rows.stream().collect(Collectors.groupingBy(row -> Position.getPartition(row.sequence()), Collectors.summingDouble(_ -> 1.0 / rows.size())))); } return partitionShares;
+        if (partitionShares == null) {
+            partitionShares = Collections.unmodifiableMap(rows.stream()
+                    .collect(Collectors.groupingBy(
+                            row -> Position.getPartition(row.sequence()),
+                            Collectors.summingDouble(_ -> 1.0 / rows.size()))));
+        }
+        return partitionShares;
     }
 
     public StreamSample createSample() {
         return new StreamSample(table, List.copyOf(rows), distinctStrings.estimateCounts());
     }
 
-    private FrequentItemsSketch<Optional<Object>> mergeSketches(int columnIndex) { FrequentItemsSketch<Optional<Object>> merged = SampleInterval.createSketch(); recentIntervals.forEach(interval -> merged.merge(interval.getSketch(columnIndex))); return merged; }
+    private FrequentItemsSketch<Optional<Object>> mergeSketches(int columnIndex) {
+        FrequentItemsSketch<Optional<Object>> merged = SampleInterval.createSketch();
+        recentIntervals.forEach(interval -> merged.merge(interval.getSketch(columnIndex)));
+        return merged;
+    }
 
-private static void retainLast(Deque<?> elements, int count) {
+    private static void retainLast(Deque<?> elements, int count) {
         while (elements.size() > count) {
             elements.removeFirst();
         }

@@ -13,6 +13,10 @@ final class ColumnDomain {
     final Column column;
     final TypeKind kind;
     final boolean nullable;
+    final int scale;
+
+    /** Every number with so many digits before the point fits the column and a word. It is positive only for exact numeric types. */
+    final int safeIntegerDigits;
 
     /** The inclusive range of an integer, or of an unscaled decimal that fits a word. */
     private final long minimum;
@@ -25,6 +29,13 @@ final class ColumnDomain {
         nullable = column.nullable();
 
         int precision = column.type().precision();
+        scale = column.type().scale();
+        safeIntegerDigits = switch (kind) {
+            case INT -> 9;
+            case BIGINT -> Decimals.MAX_WORD_DIGITS;
+            case DECIMAL -> Math.min(precision, Decimals.MAX_WORD_DIGITS) - scale;
+            default -> 0;
+        };
         if (kind == TypeKind.DECIMAL && precision <= Decimals.MAX_WORD_DIGITS) {
             maximum = Decimals.getPowerOfTen(precision) - 1;
             minimum = -maximum;

@@ -1,10 +1,10 @@
 package io.bullpen.formats;
 
-import java.util.stream.IntStream;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import java.util.stream.IntStream;
 
 /** Converts decimal digits eight at a time. A write may change up to 7 bytes after the index that it returns. */
 public final class Digits {
@@ -14,9 +14,19 @@ public final class Digits {
     private static final long GROUP = 100_000_000;
 
     /** The text of each value below 10^4. Two loads have half the latency of computing eight digits. */
-private static final int[] FOUR_DIGITS = IntStream.range(0, 10_000).map(value -> (int) (Utf8.LOW_BITS * '0') | (value / 1000) | ((value / 100 % 10) << 8) | ((value / 10 % 10) << 16) | ((value % 10) << 24)).toArray();
+    private static final int[] FOUR_DIGITS = IntStream.range(0, 10_000)
+            .map(value -> (int) (Utf8.LOW_BITS * '0')
+                    | (value / 1000)
+                    | ((value / 100 % 10) << 8)
+                    | ((value / 10 % 10) << 16)
+                    | ((value % 10) << 24))
+            .toArray();
 
-private Digits() {}
+    private Digits() {}
+
+    static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
 
     /** Returns how many of the low bytes of {@code word} are ASCII digits. */
     static int countLeadingDigits(long word) {

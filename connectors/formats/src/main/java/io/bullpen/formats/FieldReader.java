@@ -148,11 +148,69 @@ public final class FieldReader {
     public void storeText(byte[] source, int start, int end, int row) throws InvalidRecordException {
         if (strings != null) {
             strings.setString(row - firstRow, source, start, end);
-        } else if (!TimestampParser.startsWithDate(source, start, end)
-                && textNumber.parsePrefix(source, start, end) == end) {
+        } else if (tryStoreShortNumber(source, start, end, row) != end) {
+            storeNumberOrTimestamp(source, start, end, row);
+        }
+    }
+
+    /** Stores the date or the timestamp in {@code [start, end)} in this TIMESTAMP column. */
+    public void storeTimestamp(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        words[row] = timestamps.parseTimestamp(source, start, end, epochUnit);
+    }
+
+    /** Stores the number at {@code start}. Returns the index after it, or -1 if no valid number starts there. */
+    public int tryStoreNumber(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        int next = tryStoreShortNumber(source, start, end, row);
+        if (next < 0) {
+            next = textNumber.parsePrefix(source, start, end);
+            if (next >= 0) {
+                storeNumber(textNumber, source, row);
+            }
+        }
+        return next;
+    }
+
+    /** Is {@link #tryStoreNumber} for a number in two words, without a sign or an exponent, that needs no rounding and no range check. */
+    private int tryStoreShortNumber(byte[] source, int start, int end, int row) {
+        if (domain.safeIntegerDigits <= 0 || start > source.length - 3 * Long.BYTES) {
+            return -1;
+        }
+        long word = ByteReader.getLong(source, start);
+        int integerDigits = Digits.countLeadingDigits(word);
+        if (integerDigits == 0 || ((byte) word == '0' && integerDigits > 1)) {
+            return -1;
+        }
+        long value = Digits.parseLeadingDigits(word, integerDigits);
+        int next = start + integerDigits;
+        int missingDigits = domain.scale;
+        boolean hasPoint = source[next] == '.';
+        if (hasPoint || (integerDigits == Long.BYTES && Digits.isDigit(source[next]))) {
+            next += hasPoint ? 1 : 0;
+            word = ByteReader.getLong(source, next);
+            int digitCount = Digits.countLeadingDigits(word);
+            if (digitCount == 0 || digitCount == Long.BYTES || source[next + digitCount] == '.') {
+                return -1;
+            }
+            value = value * Decimals.getPowerOfTen(digitCount) + Digits.parseLeadingDigits(word, digitCount);
+            next += digitCount;
+            integerDigits += hasPoint ? 0 : digitCount;
+            missingDigits -= hasPoint ? digitCount : 0;
+        }
+        if (next > end
+                || integerDigits > domain.safeIntegerDigits
+                || missingDigits < 0
+                || (source[next] | 0x20) == 'e') {
+            return -1;
+        }
+        target.setWide(row, 0, value * Decimals.getPowerOfTen(missingDigits));
+        return next;
+    }
+
+    private void storeNumberOrTimestamp(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        if (!TimestampParser.startsWithDate(source, start, end) && textNumber.parsePrefix(source, start, end) == end) {
             storeNumber(textNumber, source, row);
         } else if (domain.kind == TypeKind.TIMESTAMP) {
-            words[row] = timestamps.parseTimestamp(source, start, end, epochUnit);
+            storeTimestamp(source, start, end, row);
         } else {
             throw new InvalidRecordException(Utf8.quoteExcerpt(source, start, end) + " is not a number");
         }

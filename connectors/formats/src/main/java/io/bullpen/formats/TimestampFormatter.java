@@ -13,14 +13,13 @@ public final class TimestampFormatter {
     private static final int SECOND_LENGTH = "yyyy-MM-ddTHH:mm:ss".length();
 
     private final int precision;
-    
+
     private final byte[] text = new byte[4 * Long.BYTES];
     private long cachedSecond = Long.MIN_VALUE;
     private long cachedDay = Long.MIN_VALUE;
 
     public TimestampFormatter(SqlType type) {
         precision = type.precision();
-        
     }
 
     /** Returns the index after the timestamp, and may change the 7 bytes from there. */
@@ -39,9 +38,9 @@ public final class TimestampFormatter {
         int end = index + SECOND_LENGTH;
         if (precision > 0) {
             // Writing all nine digits saves a division by the resolution.
-int nanoOfSecond = (int) (epochNanos - second * NANOS_PER_SECOND);
-target[putField(target, end, '.', nanoOfSecond / 10, Long.BYTES)] = (byte) ('0' + nanoOfSecond % 10);
-end += 1 + precision;
+            int nanoOfSecond = (int) (epochNanos - second * NANOS_PER_SECOND);
+            target[putField(target, end, '.', nanoOfSecond / 10, Long.BYTES)] = (byte) ('0' + nanoOfSecond % 10);
+            end += 1 + precision;
         }
         target[end] = 'Z';
         return end + 1;

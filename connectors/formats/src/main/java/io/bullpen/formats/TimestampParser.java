@@ -108,7 +108,7 @@ final class TimestampParser {
         checkSyntax(digitCount > 0, text);
         long value = Digits.parseLeadingDigits(word, digitCount);
         for (index += digitCount;
-                digitCount < MAX_FRACTION_DIGITS && index < end && isDigit(text[index]);
+                digitCount < MAX_FRACTION_DIGITS && index < end && Digits.isDigit(text[index]);
                 digitCount++) {
             value = value * 10 + text[index++] - '0';
         }
@@ -121,7 +121,7 @@ final class TimestampParser {
     }
 
     private int readTwoDigits(byte[] text, int maximum) throws InvalidRecordException {
-        checkSyntax(end - index >= 2 && isDigit(text[index]) && isDigit(text[index + 1]), text);
+        checkSyntax(end - index >= 2 && Digits.isDigit(text[index]) && Digits.isDigit(text[index + 1]), text);
         int value = (text[index] - '0') * 10 + text[index + 1] - '0';
         checkSyntax(value <= maximum, text);
         index += 2;
@@ -134,10 +134,6 @@ final class TimestampParser {
             return true;
         }
         return false;
-    }
-
-    private static boolean isDigit(byte character) {
-        return character >= '0' && character <= '9';
     }
 
     private void checkSyntax(boolean valid, byte[] text) throws InvalidRecordException {

@@ -106,7 +106,7 @@ final class DecoderComparison {
 
     /** Returns the problem of {@code record}, or null. */
     String compareDecoders(byte[] record) {
-        byte[] padded = new byte[3 + record.length + random.nextInt(2) * 20];
+        byte[] padded = new byte[3 + record.length + random.nextInt(2) * 30];
         Arrays.fill(padded, SYNTAX[random.nextInt(SYNTAX.length)]);
         System.arraycopy(record, 0, padded, 3, record.length);
         String problem = decoder.decodeRow(padded, 3, record.length, vectors, 1);

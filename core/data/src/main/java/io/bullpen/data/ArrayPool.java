@@ -1,14 +1,15 @@
 package io.bullpen.data;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Free byte arrays whose lengths are powers of two. Reusing one saves clearing it, and the garbage collector's copies of
  * it while it is in use. Thread-safe.
@@ -22,7 +23,8 @@ public final class ArrayPool {
     private final long maxFreeBytes;
 
     /** The free arrays by the logarithm of their length. */
-    private final List<Deque<byte[]>> freeArrays = Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
+    private final List<Deque<byte[]>> freeArrays =
+            Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
 
     private long freeBytes;
 
@@ -69,7 +71,9 @@ public final class ArrayPool {
         freeArrays.get(Integer.numberOfTrailingZeros(array.length)).addLast(array);
         freeBytes += array.length;
         while (freeBytes > maxFreeBytes) {
-            freeBytes -= Collections.max(freeArrays, Comparator.comparingLong(ArrayPool::countBytes)).removeFirst().length;
+            freeBytes -= Collections.max(freeArrays, Comparator.comparingLong(ArrayPool::countBytes))
+                    .removeFirst()
+                    .length;
         }
     }
 

@@ -1,16 +1,15 @@
 package io.bullpen.data;
 
-import java.util.Arrays;
-
 /** A growable byte array. Fixed-width numbers are little-endian, and varints are zigzag-encoded as in Avro and Kafka. */
 public final class ByteWriter {
     public static final int MAX_VARINT_BYTES = 10;
     public static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
 
     /** {@link #copyPadded} copies a multiple of this size. */
-public static final int COPY_PADDING_BYTES = 4 * Long.BYTES;
+    public static final int COPY_PADDING_BYTES = 4 * Long.BYTES;
 
-private final int maxCapacity; private final ArrayPool pool;
+    private final int maxCapacity;
+    private final ArrayPool pool;
     private byte[] array;
     private int length;
 
@@ -32,12 +31,19 @@ private final int maxCapacity; private final ArrayPool pool;
     }
 
     public ByteWriter(int capacity, int maxCapacity) {
-        this(capacity, maxCapacity, ArrayPool.NONE); }
+        this(capacity, maxCapacity, ArrayPool.NONE);
+    }
 
-/** Creates a writer that takes its arrays from {@code pool}. When it grows, its earlier slices become invalid. */
-public ByteWriter(ArrayPool pool) { this(0, MAX_CAPACITY, pool); }
+    /** Creates a writer that takes its arrays from {@code pool}. When it grows, its earlier slices become invalid. */
+    public ByteWriter(ArrayPool pool) {
+        this(0, MAX_CAPACITY, pool);
+    }
 
-private ByteWriter(int capacity, int maxCapacity, ArrayPool pool) { this.maxCapacity = maxCapacity; this.pool = pool; array = new byte[capacity]; }
+    private ByteWriter(int capacity, int maxCapacity, ArrayPool pool) {
+        this.maxCapacity = maxCapacity;
+        this.pool = pool;
+        array = new byte[capacity];
+    }
 
     public static void putInt(byte[] target, int index, int value) {
         ByteReader.INTS.set(target, index, value);
@@ -81,24 +87,24 @@ private ByteWriter(int capacity, int maxCapacity, ArrayPool pool) { this.maxCapa
     }
 
     /**
- * Copies a range whose length varies a little between calls, and returns the index after the copy. It may change the
- * {@link #COPY_PADDING_BYTES} from there, because an exact copy would mispredict its branches.
- */
-public static int copyPadded(byte[] source, int start, byte[] target, int index, int length) {
-    if (length > COPY_PADDING_BYTES || start > source.length - COPY_PADDING_BYTES) {
-        int paddedLength = (length + COPY_PADDING_BYTES - 1) & -COPY_PADDING_BYTES;
-        System.arraycopy(source, start, target, index, Math.min(paddedLength, source.length - start));
-    } else {
-        putLong(target, index + 24, ByteReader.getLong(source, start + 24));
-        putLong(target, index, ByteReader.getLong(source, start));
-        // The two outer words imply the range checks of these.
-        putLong(target, index + 8, ByteReader.getLong(source, start + 8));
-        putLong(target, index + 16, ByteReader.getLong(source, start + 16));
+     * Copies a range whose length varies a little between calls, and returns the index after the copy. It may change the
+     * {@link #COPY_PADDING_BYTES} from there, because an exact copy would mispredict its branches.
+     */
+    public static int copyPadded(byte[] source, int start, byte[] target, int index, int length) {
+        if (length > COPY_PADDING_BYTES || start > source.length - COPY_PADDING_BYTES) {
+            int paddedLength = (length + COPY_PADDING_BYTES - 1) & -COPY_PADDING_BYTES;
+            System.arraycopy(source, start, target, index, Math.min(paddedLength, source.length - start));
+        } else {
+            putLong(target, index + 24, ByteReader.getLong(source, start + 24));
+            putLong(target, index, ByteReader.getLong(source, start));
+            // The two outer words imply the range checks of these.
+            putLong(target, index + 8, ByteReader.getLong(source, start + 8));
+            putLong(target, index + 16, ByteReader.getLong(source, start + 16));
+        }
+        return index + length;
     }
-    return index + length;
-}
 
-/** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
+    /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - length) {
             growArray((long) length + byteCount);

@@ -1,7 +1,8 @@
 package io.bullpen.data;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class ArrayPoolTest {
     private final ArrayPool pool = new ArrayPool(10_000);

@@ -247,11 +247,16 @@ final class SimulatedLogClient implements LogService {
         }
 
         @Override
-        public CompletableFuture<?> append(List<RecordChunk> chunks) { List<RecordChunk> copies = copyChunks(chunks); return sendRequest(() -> appendChunks(copies)); }
+        public CompletableFuture<?> append(List<RecordChunk> chunks) {
+            List<RecordChunk> copies = copyChunks(chunks);
+            return sendRequest(() -> appendChunks(copies));
+        }
 
         @Override
         public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
-            List<RecordChunk> copies = copyChunks(chunks); return awaitThrottle(getThrottleMillis()).thenCompose(_ -> writeTransaction(copies))
+            List<RecordChunk> copies = copyChunks(chunks);
+            return awaitThrottle(getThrottleMillis())
+                    .thenCompose(_ -> writeTransaction(copies))
                     .whenComplete(
                             (_, _) -> throttleEndMillis = simulator.getElapsedMillis() + log.drawThrottleMillis());
         }
@@ -276,9 +281,14 @@ final class SimulatedLogClient implements LogService {
         @Override
         public void close() {}
 
-        private static List<RecordChunk> copyChunks(List<RecordChunk> chunks) { return chunks.stream().map(chunk -> new RecordChunk(chunk.partition(), ByteSlice.of(chunk.records().copyBytes()))).toList(); }
+        private static List<RecordChunk> copyChunks(List<RecordChunk> chunks) {
+            return chunks.stream()
+                    .map(chunk -> new RecordChunk(
+                            chunk.partition(), ByteSlice.of(chunk.records().copyBytes())))
+                    .toList();
+        }
 
-private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
+        private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
             Map<LogPartition, OffsetRange> offsets = new HashMap<>();
             for (RecordChunk chunk : chunks) {
                 offsets.merge(

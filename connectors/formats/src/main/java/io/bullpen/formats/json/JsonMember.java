@@ -4,7 +4,6 @@ import io.bullpen.data.Hashing;
 import io.bullpen.data.TypeKind;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
-import io.bullpen.formats.NumberParser;
 import io.bullpen.formats.Selection;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -22,21 +21,24 @@ final class JsonMember {
     private final Selection.Member member;
     private final JsonValueReader reader;
     private final long exactNameHash;
-    private final NumberParser number;
 
     /** The reader of the column, if the member is a column that takes strings. */
     private final @Nullable FieldReader scalarReader;
 
     private final boolean takesNumbers;
     private final boolean ignoresCase;
+
+    /** The distance between the quotes of the last string if that was a timestamp in UTC, and otherwise 0. */
+    private int lastTimestampLength;
+
     private byte match;
     private long matchedNameHash;
     private @Nullable InvalidRecordException problem;
 
-    JsonMember(Selection.Member member, JsonValueReader reader, NumberParser number) {
+    JsonMember(Selection.Member member, JsonValueReader reader) {
         this.member = member;
         this.reader = reader;
-        this.number = number;
+
         FieldReader firstReader = member.selection().listReaders().getFirst();
         TypeKind kind = firstReader.getColumn().type().kind();
         scalarReader = member.selection() instanceof Selection.Value && kind != TypeKind.BOOLEAN ? firstReader : null;
@@ -78,22 +80,34 @@ final class JsonMember {
         problem = null;
         target.clearNull(row);
         try {
-            if (start < end && source[start] == '"') {
-                int textEnd = JsonScanner.skipAsciiText(source, start + 1, end);
-                if (textEnd == end || source[textEnd] != '"') {
-                    return -1;
-                }
-                target.storeText(source, start + 1, textEnd, row);
+            if (start == end || source[start] != '"') {
+                return takesNumbers ? target.tryStoreNumber(source, start, end, row) : -1;
+            }
+            int textEnd = start + lastTimestampLength;
+            if (textEnd < end && textEnd > start && source[textEnd] == '"' && source[textEnd - 1] == 'Z') {
+                // The parser rejects a quote or an escape in the text.
+                target.storeTimestamp(source, start + 1, textEnd, row);
                 return textEnd + 1;
             }
-            int next = takesNumbers ? number.parsePrefix(source, start, end) : -1;
-            if (next >= 0) {
-                target.storeNumber(number, source, row);
-            }
-            return next;
+            return tryReadString(target, source, start, end, row);
         } catch (InvalidRecordException _) {
             return -1;
         }
+    }
+
+    private int tryReadString(FieldReader target, byte[] source, int start, int end, int row)
+            throws InvalidRecordException {
+        int textEnd = JsonScanner.skipAsciiText(source, start + 1, end);
+        if (textEnd == end || source[textEnd] != '"') {
+            return -1;
+        }
+        if (takesNumbers) {
+            target.storeText(source, start + 1, textEnd, row);
+            lastTimestampLength = source[textEnd - 1] == 'Z' ? textEnd - start : 0;
+        } else {
+            target.storeString(source, start + 1, textEnd, row);
+        }
+        return textEnd + 1;
     }
 
     /** Returns the problem of the value that counts, if any. */

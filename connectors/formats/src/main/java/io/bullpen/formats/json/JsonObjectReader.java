@@ -34,8 +34,7 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         Arrays.fill(membersByName, NO_MEMBERS);
         for (int i = 0; i < members.length; i++) {
             Selection.Member member = selection.members().get(i);
-            members[i] =
-                    new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth), scanner.number);
+            members[i] = new JsonMember(member, new JsonValueReader(scanner, member.selection(), depth));
             int code = foldedNames.intern(Utf8.foldCase(member.step().name()));
             membersByName[code] = Stream.concat(Arrays.stream(membersByName[code]), Stream.of(members[i]))
                     .toArray(JsonMember[]::new);

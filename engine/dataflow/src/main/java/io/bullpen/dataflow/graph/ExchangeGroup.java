@@ -29,7 +29,9 @@ final class ExchangeGroup implements StageLink {
     private final BitSet receivers = new BitSet();
 
     ExchangeGroup(int taskCount) {
-        buffers = Stream.generate(() -> new OutgoingBuffer(ArrayPool.NONE)).limit(taskCount).toList();
+        buffers = Stream.generate(() -> new OutgoingBuffer(ArrayPool.NONE))
+                .limit(taskCount)
+                .toList();
     }
 
     @Override

@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
 final class OutgoingBuffer {
     private static final int SLACK_BYTES = 256;
 
-    private final ArrayPool pool; private @Nullable ByteWriter writer; private int previousLength;
+    private final ArrayPool pool;
+    private @Nullable ByteWriter writer;
+    private int previousLength;
 
-OutgoingBuffer(ArrayPool pool) { this.pool = pool; }
+    OutgoingBuffer(ArrayPool pool) {
+        this.pool = pool;
+    }
 
     ByteWriter getWriter() {
         if (writer == null) {
-            writer = new ByteWriter(pool); writer.reserve(previousLength + previousLength / 8 + SLACK_BYTES);
+            writer = new ByteWriter(pool);
+            writer.reserve(previousLength + previousLength / 8 + SLACK_BYTES);
         }
         return writer;
     }
@@ -28,6 +33,8 @@ OutgoingBuffer(ArrayPool pool) { this.pool = pool; }
         writer = null;
         previousLength = bytes.length();
         // The caller budgets memory by length, so a short step must not pin an array that was sized for a long one.
-        return bytes.length() < bytes.array().length / 4 ? new ByteSlice(pool.resizeArray(bytes.array(), bytes.length(), bytes.length()), 0, bytes.length()) : bytes;
+        return bytes.length() < bytes.array().length / 4
+                ? new ByteSlice(pool.resizeArray(bytes.array(), bytes.length(), bytes.length()), 0, bytes.length())
+                : bytes;
     }
 }

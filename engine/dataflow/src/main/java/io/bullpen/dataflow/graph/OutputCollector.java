@@ -25,9 +25,11 @@ final class OutputCollector {
         maxOpenBytes = store.getReservation().getThreadShareBytes() / OPEN_DIVISOR;
     }
 
-    OutgoingBuffer createBuffer() { return new OutgoingBuffer(store.getArrayPool()); }
+    OutgoingBuffer createBuffer() {
+        return new OutgoingBuffer(store.getArrayPool());
+    }
 
-void addOpenOutput(OutputBuffers output) {
+    void addOpenOutput(OutputBuffers output) {
         openOutputs.add(output);
     }
 

@@ -10,9 +10,10 @@ public final class MemoryAccount {
     private static final int PUBLICATION_DIVISOR = 256;
 
     /** The free arrays for results may take this fraction of the limit, in addition to it. */
-private static final int POOL_DIVISOR = 8;
+    private static final int POOL_DIVISOR = 8;
 
-private final ArrayPool arrayPool; private final long threadShareBytes;
+    private final ArrayPool arrayPool;
+    private final long threadShareBytes;
     private final long limitBytes;
     private final AtomicLong publishedTotalBytes = new AtomicLong();
     private final AtomicLong totalPeakBytes = new AtomicLong();
@@ -23,9 +24,13 @@ private final ArrayPool arrayPool; private final long threadShareBytes;
 
     public MemoryAccount(long threadShareBytes, int threadCount) {
         this.threadShareBytes = threadShareBytes;
-        limitBytes = threadShareBytes * threadCount; arrayPool = new ArrayPool(limitBytes / POOL_DIVISOR); }
+        limitBytes = threadShareBytes * threadCount;
+        arrayPool = new ArrayPool(limitBytes / POOL_DIVISOR);
+    }
 
-ArrayPool getArrayPool() { return arrayPool; }
+    ArrayPool getArrayPool() {
+        return arrayPool;
+    }
 
     /**
      * Lowers the limit by what the heap holds beyond the reservations, until the next call.

@@ -29,7 +29,7 @@ public abstract class Page {
     }
 
     /** Returns the contents, which stay valid, and releases the caller's reference. */
- public ByteSlice takeBytes() {
+    public ByteSlice takeBytes() {
         ByteSlice bytes = readBytes();
         release();
         return bytes;
@@ -57,11 +57,18 @@ public abstract class Page {
 
         private ArrayPool pool;
 
-MemoryPage(ByteSlice bytes, ArrayPool pool, Runnable freeListener) { super(bytes.length()); this.pool = pool;
+        MemoryPage(ByteSlice bytes, ArrayPool pool, Runnable freeListener) {
+            super(bytes.length());
+            this.pool = pool;
             this.bytes = bytes;
-            this.freeListener = freeListener; }
+            this.freeListener = freeListener;
+        }
 
-@Override public ByteSlice takeBytes() { pool = ArrayPool.NONE; return super.takeBytes(); }
+        @Override
+        public ByteSlice takeBytes() {
+            pool = ArrayPool.NONE;
+            return super.takeBytes();
+        }
 
         @Override
         ByteSlice readBytes(int start, int byteCount) {
@@ -71,7 +78,9 @@ MemoryPage(ByteSlice bytes, ArrayPool pool, Runnable freeListener) { super(bytes
 
         @Override
         void freeBytes() {
-            pool.releaseArray(Objects.requireNonNull(bytes).array()); bytes = null; freeListener.run();
+            pool.releaseArray(Objects.requireNonNull(bytes).array());
+            bytes = null;
+            freeListener.run();
         }
     }
 }

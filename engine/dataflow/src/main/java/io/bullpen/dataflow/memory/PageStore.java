@@ -17,7 +17,8 @@ public final class PageStore implements AutoCloseable {
     private static final int OVERDRAFT_DIVISOR = 2;
 
     private final MemoryAccount.Reservation reservation;
-    private final ArrayPool arrayPool; private final DiskAccount disk;
+    private final ArrayPool arrayPool;
+    private final DiskAccount disk;
     private final long guaranteedBytes;
     private @Nullable PageFile file;
     private long memoryBytes;
@@ -25,7 +26,8 @@ public final class PageStore implements AutoCloseable {
 
     public PageStore(MemoryAccount memory, DiskAccount disk) {
         this.disk = disk;
-        reservation = memory.openReservation(); arrayPool = memory.getArrayPool();
+        reservation = memory.openReservation();
+        arrayPool = memory.getArrayPool();
         guaranteedBytes = reservation.getThreadShareBytes() / GUARANTEED_DIVISOR;
     }
 
@@ -40,9 +42,11 @@ public final class PageStore implements AutoCloseable {
     }
 
     /** Returns the pool to which {@link #addSlice} returns arrays. */
-public ArrayPool getArrayPool() { return arrayPool; }
+    public ArrayPool getArrayPool() {
+        return arrayPool;
+    }
 
-/** Returns a thread's share of the disk's capacity. */
+    /** Returns a thread's share of the disk's capacity. */
     public long measureDiskShareBytes() {
         return disk.measureThreadShareBytes();
     }
@@ -57,9 +61,9 @@ public ArrayPool getArrayPool() { return arrayPool; }
     }
 
     /**
- * Is {@link #addPage(ByteSlice)} for a slice of a message. One that starts its array, without a header before it, must be
- * the only reference to that array, which is reused once the page is released.
- */
+     * Is {@link #addPage(ByteSlice)} for a slice of a message. One that starts its array, without a header before it, must be
+     * the only reference to that array, which is reused once the page is released.
+     */
     public Page addSlice(ByteSlice bytes) {
         return placeBytes(bytes, bytes.length(), bytes.offset() == 0 ? arrayPool : ArrayPool.NONE);
     }

@@ -240,13 +240,23 @@ public final class TransactionalSink implements TaskSink {
 
     /** Writes a large transaction in parts. The writer keeps a compressed copy of one part, whose pages are released. */
     private CompletableFuture<?> writeChunks(Deque<PendingChunk> chunks, RecordChunk progress) {
-        List<RecordChunk> part = new ArrayList<>(); List<Page> pages = new ArrayList<>();
+        List<RecordChunk> part = new ArrayList<>();
+        List<Page> pages = new ArrayList<>();
         for (long byteCount = 0; byteCount < maxPendingBytes && !chunks.isEmpty(); ) {
             PendingChunk chunk = chunks.removeFirst();
-            part.add(new RecordChunk(chunk.partition(), chunk.records().readBytes())); pages.add(chunk.records());
+            part.add(new RecordChunk(chunk.partition(), chunk.records().readBytes()));
+            pages.add(chunk.records());
             byteCount += chunk.records().getLength();
         }
-        try { if (!chunks.isEmpty()) { return writer.append(part).thenComposeAsync(_ -> writeChunks(chunks, progress), scope); } part.add(progress); return writer.commit(part); } finally { pages.forEach(Page::release); }
+        try {
+            if (!chunks.isEmpty()) {
+                return writer.append(part).thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
+            }
+            part.add(progress);
+            return writer.commit(part);
+        } finally {
+            pages.forEach(Page::release);
+        }
     }
 
     private void addChunk(PendingChunk chunk) {

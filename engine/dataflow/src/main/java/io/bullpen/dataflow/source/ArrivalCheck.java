@@ -56,7 +56,8 @@ final class ArrivalCheck {
     /** Returns {@code kind}, or {@code FUTURE_TIMESTAMP} if a bound rejects the record, or {@code UNDECIDED}. */
     RecordClassifier.Kind checkRecord(
             RecordClassifier.Kind kind, RecordCursor record, RecordClassifier classifier, long watermarkNanos) {
-        long timeNanos = classifier.getTimeNanos(); if (timeNanos > findLimitNanos(record.getOffset())) {
+        long timeNanos = classifier.getTimeNanos();
+        if (timeNanos > findLimitNanos(record.getOffset())) {
             if (bound != null) {
                 minRejectedNanos = Math.min(minRejectedNanos, timeNanos);
                 return classifier.rejectRecord(RecordClassifier.Kind.FUTURE_TIMESTAMP, describeRejection(bound));
@@ -65,14 +66,25 @@ final class ArrivalCheck {
                 return RecordClassifier.Kind.UNDECIDED;
             }
         }
-        admitTime(timeNanos); return kind; }
+        admitTime(timeNanos);
+        return kind;
+    }
 
-/** Returns the highest time that is admitted without further checks, from {@code offset} to {@link #getRangeEndOffset}. */
-long findLimitNanos(long offset) { if (offset >= rangeEndOffset) { selectRange(offset); } return limitNanos; }
+    /** Returns the highest time that is admitted without further checks, from {@code offset} to {@link #getRangeEndOffset}. */
+    long findLimitNanos(long offset) {
+        if (offset >= rangeEndOffset) {
+            selectRange(offset);
+        }
+        return limitNanos;
+    }
 
-long getRangeEndOffset() { return rangeEndOffset; }
+    long getRangeEndOffset() {
+        return rangeEndOffset;
+    }
 
-void admitTime(long timeNanos) { maxAdmittedNanos = Math.max(maxAdmittedNanos, timeNanos); }
+    void admitTime(long timeNanos) {
+        maxAdmittedNanos = Math.max(maxAdmittedNanos, timeNanos);
+    }
 
     /** Returns true if the catalog determines the outcome of the record at {@code offset}, whatever its time. */
     boolean isDecided(long offset, long watermarkNanos) {

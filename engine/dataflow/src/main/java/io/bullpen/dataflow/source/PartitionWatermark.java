@@ -88,27 +88,28 @@ public final class PartitionWatermark {
     }
 
     /**
- * Is {@link #applyRecord} for the records of {@link RecordClassifier#countOrdinaryRecords}, whose times start at {@code
- * firstRow}. Stops before one that may not remain a {@code ROW}, and returns the number of applied records.
- */
-int applyPunctualRows(long firstOffset, long[] times, int firstRow, int maxCount) {
-    long limitNanos = arrivalCheck.findLimitNanos(firstOffset);
-    int endCount = Math.clamp(Math.min(nextAdvanceOffset, arrivalCheck.getRangeEndOffset()) - firstOffset, 0, maxCount);
-    long maxTimeNanos = Long.MIN_VALUE;
-    int count = 0;
-    for (; count < endCount; count++) {
-        long timeNanos = times[firstRow + count];
-        if (timeNanos > limitNanos || timeNanos < watermarkNanos || timeNanos < subtractLateness(maxTimeNanos)) {
-            break;
+     * Is {@link #applyRecord} for the records of {@link RecordClassifier#countOrdinaryRecords}, whose times start at {@code
+     * firstRow}. Stops before one that may not remain a {@code ROW}, and returns the number of applied records.
+     */
+    int applyPunctualRows(long firstOffset, long[] times, int firstRow, int maxCount) {
+        long limitNanos = arrivalCheck.findLimitNanos(firstOffset);
+        int endCount =
+                Math.clamp(Math.min(nextAdvanceOffset, arrivalCheck.getRangeEndOffset()) - firstOffset, 0, maxCount);
+        long maxTimeNanos = Long.MIN_VALUE;
+        int count = 0;
+        for (; count < endCount; count++) {
+            long timeNanos = times[firstRow + count];
+            if (timeNanos > limitNanos || timeNanos < watermarkNanos || timeNanos < subtractLateness(maxTimeNanos)) {
+                break;
+            }
+            maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
         }
-        maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+        arrivalCheck.admitTime(maxTimeNanos);
+        raiseWatermark(subtractLateness(maxTimeNanos));
+        return count;
     }
-    arrivalCheck.admitTime(maxTimeNanos);
-    raiseWatermark(subtractLateness(maxTimeNanos));
-    return count;
-}
 
-ArrivalCheck getArrivalCheck() {
+    ArrivalCheck getArrivalCheck() {
         return arrivalCheck;
     }
 

@@ -30,7 +30,8 @@ public final class RecordClassifier {
     private final int timeColumnIndex;
     private final @Nullable SourcePartitioning partitioning;
     private final boolean usesLogTimestamp;
-    private final boolean usesRegistry; private final boolean hasArrays;
+    private final boolean usesRegistry;
+    private final boolean hasArrays;
     private final long maxFutureSkewNanos;
     private SchemaHistory history;
     private RecordDecoder decoder;
@@ -68,7 +69,8 @@ public final class RecordClassifier {
         history = stream.schemaHistory();
         decoder = new RecordDecoder(table, history);
         timeColumnIndex = table.timeColumnIndex();
-        partitioning = table.partitioning(); hasArrays = table.hasArrays();
+        partitioning = table.partitioning();
+        hasArrays = table.hasArrays();
         usesRegistry = table.format().usesRegistry();
         setHistory(history);
         usesLogTimestamp = table.maxFutureSkewNanos() != null;
@@ -157,31 +159,33 @@ public final class RecordClassifier {
     }
 
     /**
- * Moves the cursor past at most {@code maxCount} of the first decoded records, and returns their number. Each is a
- * small {@code ROW} of one row, whose time is not capped and whose offset follows its predecessor's.
- */
-int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-    if (hasArrays || hasLateSchema) {
-        return 0;
-    }
-    long[] times = columns[timeColumnIndex].getWords();
-    long firstOffset = record.getOffset();
-    long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
-    int validCount = countValidRows(partition, columns, firstRow, maxCount);
-    for (int index = 0; index < validCount; index++, record.advance()) {
-        if (Integer.compareUnsigned(record.getValueLength(), RowBuffer.BYTES_PER_WEIGHT) >= 0
-                || record.getOffset() != firstOffset + index
-                || (usesLogTimestamp && times[firstRow + index] > getLogNanos(record) + maxLeadNanos)) {
-            return index;
+     * Moves the cursor past at most {@code maxCount} of the first decoded records, and returns their number. Each is a
+     * small {@code ROW} of one row, whose time is not capped and whose offset follows its predecessor's.
+     */
+    int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+        if (hasArrays || hasLateSchema) {
+            return 0;
         }
+        long[] times = columns[timeColumnIndex].getWords();
+        long firstOffset = record.getOffset();
+        long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
+        int validCount = countValidRows(partition, columns, firstRow, maxCount);
+        for (int index = 0; index < validCount; index++, record.advance()) {
+            if (Integer.compareUnsigned(record.getValueLength(), RowBuffer.BYTES_PER_WEIGHT) >= 0
+                    || record.getOffset() != firstOffset + index
+                    || (usesLogTimestamp && times[firstRow + index] > getLogNanos(record) + maxLeadNanos)) {
+                return index;
+            }
+        }
+        return validCount;
     }
-    return validCount;
-}
 
-/** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */
-void skipRecords(int count) { nextIndex += count; }
+    /** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */
+    void skipRecords(int count) {
+        nextIndex += count;
+    }
 
-/** Returns the number of rows that the last record occupies. */
+    /** Returns the number of rows that the last record occupies. */
     public int getRowCount() {
         return rowCount;
     }
@@ -207,14 +211,16 @@ void skipRecords(int count) { nextIndex += count; }
     }
 
     private int countValidRows(int partition, Vector[] columns, int firstRow, int maxCount) {
-    int count = 0;
-    while (count < maxCount && decoder.getProblem(count) == null && checkRow(partition, columns, firstRow + count) == Kind.ROW) {
-        count++;
+        int count = 0;
+        while (count < maxCount
+                && decoder.getProblem(count) == null
+                && checkRow(partition, columns, firstRow + count) == Kind.ROW) {
+            count++;
+        }
+        return count;
     }
-    return count;
-}
 
-private Kind checkRow(int partition, Vector[] columns, int row) {
+    private Kind checkRow(int partition, Vector[] columns, int row) {
         if (columns[timeColumnIndex].getMark(row) != Vector.PRESENT) {
             return rejectRecord(Kind.INVALID_RECORD, "the event time is NULL");
         }
@@ -268,9 +274,11 @@ private Kind checkRow(int partition, Vector[] columns, int row) {
         return kind;
     }
 
-    private static long getLogNanos(RecordCursor record) { return Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI; }
+    private static long getLogNanos(RecordCursor record) {
+        return Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+    }
 
-Kind rejectRecord(Kind kind, String problem) {
+    Kind rejectRecord(Kind kind, String problem) {
         detail = problem;
         return kind;
     }

@@ -111,16 +111,16 @@ public final class RowBuffer implements AutoCloseable {
     }
 
     /** Keeps the next {@code count} decoded rows, which have consecutive sequences, no extra weight, and do not fill the chunk. */
-void acceptRows(int count, long firstSequence) {
-    int firstSampledRow = openChunk.getRowCount() + sampleStride - weightSinceSample - 1;
-    openChunk.acceptRows(count, firstSequence, fixedRowBytes);
-    for (int row = firstSampledRow; row < openChunk.getRowCount(); row += sampleStride) {
-        samples.put(openChunk.getPosition(row), 1);
+    void acceptRows(int count, long firstSequence) {
+        int firstSampledRow = openChunk.getRowCount() + sampleStride - weightSinceSample - 1;
+        openChunk.acceptRows(count, firstSequence, fixedRowBytes);
+        for (int row = firstSampledRow; row < openChunk.getRowCount(); row += sampleStride) {
+            samples.put(openChunk.getPosition(row), 1);
+        }
+        weightSinceSample = (weightSinceSample + count) % sampleStride;
     }
-    weightSinceSample = (weightSinceSample + count) % sampleStride;
-}
 
-/** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
+    /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     public Position findLimit(int rowCount) {
         int remainingStrides = Math.max(1, rowCount / sampleStride);
         for (Map.Entry<Position, Integer> sample : samples.entrySet()) {

@@ -103,20 +103,20 @@ public final class RowChunk {
     }
 
     /** Is {@link #acceptRow} for {@code count} rows with consecutive sequences. */
-void acceptRows(int count, long firstSequence, int rowBytes) {
-    long[] timeWords = times.getWords();
-    long[] sequenceWords = sequences.getWords();
-    long minNanos = minTimeNanos;
-    for (int index = 0; index < count; index++) {
-        sequenceWords[rowCount + index] = firstSequence + index;
-        minNanos = Math.min(minNanos, timeWords[rowCount + index]);
+    void acceptRows(int count, long firstSequence, int rowBytes) {
+        long[] timeWords = times.getWords();
+        long[] sequenceWords = sequences.getWords();
+        long minNanos = minTimeNanos;
+        for (int index = 0; index < count; index++) {
+            sequenceWords[rowCount + index] = firstSequence + index;
+            minNanos = Math.min(minNanos, timeWords[rowCount + index]);
+        }
+        rowCount += count;
+        byteCount += (long) count * rowBytes;
+        minTimeNanos = minNanos;
     }
-    rowCount += count;
-    byteCount += (long) count * rowBytes;
-    minTimeNanos = minNanos;
-}
 
-/** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
+    /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
     public int releaseRows(Step step, int[] selection) {
         long[] timeWords = times.getWords();
         long startNanos = step.start().timeNanos();

@@ -305,7 +305,8 @@ final class SourceReader {
         int lateCount = 0;
         int rejectedCount = 0;
 
-        int remainingCount = count - acceptedCount; int row = firstRow + acceptedCount;
+        int remainingCount = count - acceptedCount;
+        int row = firstRow + acceptedCount;
         do {
             RecordClassifier.Kind kind = watermark.applyRecord(
                     classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row), record, classifier);
@@ -341,32 +342,33 @@ final class SourceReader {
     }
 
     /**
- * Accepts at most {@code maxCount} leading records to which no special rule applies, in loops over their columns.
- * Returns their number, and leaves the cursor at the next record.
- */
-private int acceptPunctualRecords(SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-    if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
-        return 0;
+     * Accepts at most {@code maxCount} leading records to which no special rule applies, in loops over their columns.
+     * Returns their number, and leaves the cursor at the next record.
+     */
+    private int acceptPunctualRecords(
+            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+        if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
+            return 0;
+        }
+        long[] times = columns[stream.table().timeColumnIndex()].getWords();
+        long firstOffset = record.getOffset();
+        int firstValueOffset = record.getValueOffset();
+        int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
+        int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, ordinaryCount);
+        record.rewind(ordinaryCount - count);
+        classifier.skipRecords(count);
+        long maxTimeNanos = maxFetchedTimeNanos;
+        for (int index = 0; index < count; index++) {
+            maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
+        }
+        maxFetchedTimeNanos = maxTimeNanos;
+        sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
+        buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset));
+        consumedBytes += record.getValueOffset() - firstValueOffset;
+        return count;
     }
-    long[] times = columns[stream.table().timeColumnIndex()].getWords();
-    long firstOffset = record.getOffset();
-    int firstValueOffset = record.getValueOffset();
-    int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
-    int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, ordinaryCount);
-    record.rewind(ordinaryCount - count);
-    classifier.skipRecords(count);
-    long maxTimeNanos = maxFetchedTimeNanos;
-    for (int index = 0; index < count; index++) {
-        maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
-    }
-    maxFetchedTimeNanos = maxTimeNanos;
-    sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
-    buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset));
-    consumedBytes += record.getValueOffset() - firstValueOffset;
-    return count;
-}
 
-private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
+    private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
         long[] times = columns[stream.table().timeColumnIndex()].getWords();
         int rowCount = classifier.getRowCount();
         for (int index = 0; index < rowCount; index++) {
