@@ -211,10 +211,14 @@ public record Catalog(
 
     /** Returns the number of tasks that each copy of {@code dataflow} should have, if there are that many threads. */
     public int getTaskDemand(DataflowEntry dataflow) {
+        return findParallelism(dataflow).orElse(getAutomaticTaskDemand(dataflow));
+    }
+
+    /** Returns the largest number that a stream of {@code dataflow} has as its {@code 'parallelism'}. */
+    public Optional<Integer> findParallelism(DataflowEntry dataflow) {
         return listStreams(dataflow).stream()
                 .flatMap(stream -> Stream.ofNullable(stream.timing().parallelism()))
-                .max(Integer::compare)
-                .orElse(getAutomaticTaskDemand(dataflow));
+                .max(Integer::compare);
     }
 
     /** Returns what {@code 'parallelism' = 'auto'} means for {@code dataflow}. Without an estimate, it keeps its tasks. */
@@ -357,13 +361,13 @@ public record Catalog(
                 .filter(retained)
                 .map(QueryEntry::dataflowId)
                 .collect(Collectors.toSet());
-        Set<List<String>> replayedTables = dataflows.values().stream()
+        Set<QueryGroup> replayedGroups = dataflows.values().stream()
                 .filter(dataflow -> !dataflow.primary() && usedIds.contains(dataflow.id()))
-                .map(DataflowEntry::listTables)
+                .map(DataflowEntry::getGroup)
                 .collect(Collectors.toSet());
         return dataflows.values().stream()
                 .filter(dataflow -> !usedIds.contains(dataflow.id()) && !dataflow.isSideOutputPass())
-                .filter(dataflow -> !replayedTables.contains(dataflow.listTables())
+                .filter(dataflow -> !replayedGroups.contains(dataflow.getGroup())
                         || dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty)
                         || dataflow.error() != null)
                 .toList();

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param startNanos the time below which accepted rows are dropped
  * @param startPoints where reading begins; a partition without a point begins at offset 0
  * @param sideOutputRanges see {@link #getOwnedOffsets}
- * @param sharedPoints from where dataflows with other sets of streams rely on its side outputs
- * @param primary true for the dataflow that new queries on its streams join, and false for a catch-up dataflow
+ * @param sharedPoints from where dataflows of other groups rely on its side outputs
+ * @param primary true for the dataflow that new queries of its group join, and false for a catch-up dataflow
  * @param archiveId for a side-output pass, the dataflow whose archive it reads; otherwise null
  * @param merges the catch-up dataflows whose queries this dataflow is taking over
  * @param generation null until the coordinator first assigns the dataflow to workers
@@ -32,6 +32,7 @@ public record DataflowEntry(
         @Stored("id") int id,
         @Stored("table") String table,
         @Stored(value = "otherTables", defaultJson = "[]") List<String> otherTables,
+ @Stored(value = "groupNumber", defaultJson = "0") int groupNumber,
         @Stored("startNanos") long startNanos,
         @Stored("startPoints") List<SourcePoint> startPoints,
 
@@ -54,11 +55,11 @@ public record DataflowEntry(
         @Stored("error") @Nullable String error)
         implements CatalogChange {
     /** Creates a dataflow that has not started. {@link SideOutputOwnership} assigns its side outputs. */
-    public DataflowEntry(int id, List<String> tables, long startNanos, List<SourcePoint> startPoints, boolean primary) {
+    public DataflowEntry(int id, QueryGroup group, long startNanos, List<SourcePoint> startPoints, boolean primary) {
         this(
                 id,
-                tables.getFirst(),
-                List.copyOf(tables.subList(1, tables.size())),
+                group.tables().getFirst(),
+                group.tables().stream().skip(1).toList(), group.number(),
                 startNanos,
                 startPoints,
                 Map.of(),
@@ -74,12 +75,16 @@ public record DataflowEntry(
     DataflowEntry createPass(
             int passId, String stream, List<SourcePoint> points, Map<Integer, List<OffsetRange>> ranges) {
         return new DataflowEntry(
-                passId, stream, List.of(), Long.MAX_VALUE, points, ranges, List.of(), false, id, List.of(), null, null);
+                passId, stream, List.of(), /* groupNumber= */ 0, Long.MAX_VALUE, points, ranges, List.of(), false, id, List.of(), null, null);
     }
 
     /** Returns the names of its streams, sorted. */
     public List<String> listTables() {
         return Stream.concat(Stream.of(table), otherTables.stream()).toList();
+    }
+
+    public QueryGroup getGroup() {
+        return new QueryGroup(listTables(), groupNumber);
     }
 
     public List<DataflowInput> listInputs() {
@@ -113,7 +118,7 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables,
+                otherTables, groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,
@@ -190,7 +195,7 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables,
+                otherTables, groupNumber,
                 startNanos,
                 startPoints,
                 newRanges,
@@ -206,7 +211,7 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables,
+                otherTables, groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,
@@ -237,7 +242,7 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables,
+                otherTables, groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A new dataflow owns the offsets from its start that no other one owns.
- *   <li>An owner on which another set of streams relies can stall, fail or be removed independently of that set. It then
+ *   <li>An owner on which another {@link QueryGroup} relies can stall, fail or be removed independently of it. It then
  *       <em>releases</em> its unread offsets to a new {@linkplain DataflowEntry#isSideOutputPass side-output pass}.
  *   <li>That pass <em>hands over</em> all future offsets to a primary dataflow, and ends when it has read the others.
  * </ol>
@@ -50,7 +50,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
 
     /** Returns {@code owner} with the points from which the new dataflow {@code reader} relies on it. */
     static DataflowEntry addReader(DataflowEntry owner, DataflowEntry reader) {
-        if (owner.isSideOutputPass() || !hasOtherStreams(reader, owner)) {
+        if (owner.isSideOutputPass() || !isInOtherGroup(reader, owner)) {
             return owner;
         }
         DataflowEntry result = owner;
@@ -150,9 +150,9 @@ public record SideOutputOwnership(Catalog catalog, String table) {
         return changes;
     }
 
-    /** Dataflows with the same streams stall together, and {@link Catalog#listUnusedDataflows} keeps one for the others. */
-    private static boolean hasOtherStreams(DataflowEntry reader, DataflowEntry owner) {
-        return !reader.isSideOutputPass() && !reader.listTables().equals(owner.listTables());
+    /** Dataflows of one group stall together, and {@link Catalog#listUnusedDataflows} keeps one for the others. */
+    private static boolean isInOtherGroup(DataflowEntry reader, DataflowEntry owner) {
+        return !reader.isSideOutputPass() && !reader.getGroup().equals(owner.getGroup());
     }
 
     private CatalogChange removeOffsets(DataflowEntry owner, IntFunction<OffsetSet> removed) {

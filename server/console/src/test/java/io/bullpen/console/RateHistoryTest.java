@@ -1,5 +1,6 @@
 package io.bullpen.console;
 
+import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
@@ -14,7 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RateHistoryTest {
-    private static final DataflowEntry DATAFLOW = new DataflowEntry(1, List.of("events"), 0, List.of(), true);
+    private static final DataflowEntry DATAFLOW = new DataflowEntry(1, new QueryGroup(List.of("events"), 0), 0, List.of(), true);
 
     private final RateHistory history = new RateHistory();
 

@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import io.bullpen.session.lookup.GroupChooser;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -37,7 +39,8 @@ final class QueryExplanation {
     /** Explains the plan that {@code CREATE QUERY} would choose now. */
     static ResultTable explainSelect(
             ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan) {
-        PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan);
+        QueryGroup group = GroupChooser.DEFAULT.chooseGroup(catalog, plan, control.getStatus().countActiveThreads());
+        PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan, group);
         QueryDraft draft = QueryDraft.planQuery(UNNAMED_QUERY, statement.query(), statement.options(), plan, context);
         long startNanos = Objects.requireNonNullElse(statement.options().startNanos(), Long.MIN_VALUE);
         return ResultTable.ofLines(

@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
@@ -38,7 +39,7 @@ public final class SqlEngine implements SqlService {
         this.log = log;
         this.clock = clock;
         this.namespace = namespace;
-        this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread);
+        this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread, GroupChooser.DEFAULT);
     }
 
     @Override

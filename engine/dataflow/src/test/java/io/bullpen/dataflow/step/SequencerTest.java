@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -233,7 +234,7 @@ class SequencerTest {
     }
 
     private void startGeneration(Generation generation) {
-        DataflowEntry created = new DataflowEntry(DATAFLOW_ID, List.of("t"), 0, List.of(), true);
+        DataflowEntry created = new DataflowEntry(DATAFLOW_ID, new QueryGroup(List.of("t"), 0), 0, List.of(), true);
         DataflowEntry dataflow = created.withGeneration(generation);
         TaskSettings settings = TaskSettings.forHeap(1 << 28, Path.of("unused"));
         sequencer = new Sequencer(scope, dataflow, settings, INTERVAL_MILLIS, checkpoints, steps::add);

@@ -102,7 +102,7 @@ public final class DataflowMerger {
         if (source.primary()
                 || !primary.primary()
                 || source.isSideOutputPass()
-                || !source.listTables().equals(primary.listTables())) {
+                || !source.getGroup().equals(primary.getGroup())) {
             return false;
         }
         ClusterStatus status = control.getStatus();

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.QueryGroup;
+import java.util.IntSummaryStatistics;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -68,8 +70,8 @@ final class SlotAllocator {
                 .max(Integer::compare)
                 .orElse(null);
         int demand = dataflow.error() == null ? catalog.getTaskDemand(dataflow) : 0;
-        taskCount = options.stream().allMatch(table -> table.parallelism() == null)
-                ? fitToWorkers(demand)
+        taskCount = catalog.findParallelism(dataflow).isEmpty()
+                ? fitToWorkers(demand, computeThreadShare(catalog))
                 : Math.min(demand, usable.size());
         for (DataflowEntry other : catalog.dataflows().values()) {
             Generation generation = other.generation();
@@ -148,18 +150,30 @@ final class SlotAllocator {
         return Objects.requireNonNullElse(replicaCount, AUTO_REPLICA_COUNT);
     }
 
+    /** Returns what the other groups on the same streams leave of the threads, and at least an equal part. */
+    private int computeThreadShare(Catalog catalog) {
+        IntSummaryStatistics others = catalog.dataflows().values().stream()
+                .filter(other -> other.primary()
+                        && other.listTables().equals(dataflow.listTables())
+                        && other.groupNumber() != dataflow.groupNumber())
+                .mapToInt(catalog::getTaskDemand)
+                .summaryStatistics();
+        long share = Math.max(usable.size() - others.getSum(), usable.size() / (others.getCount() + 1));
+        return (int) Math.min(usable.size(), Math.max(share, QueryGroup.MIN_THREAD_COUNT));
+    }
+
     /**
      * Rounds the {@code demand} of {@code 'parallelism' = 'auto'} up to whole workers. It includes headroom for bursts, so
      * half of it is enough if only that leaves room for a standby.
      */
-    private int fitToWorkers(int demand) {
+    private int fitToWorkers(int demand, int threadShare) {
         int threadCount = 0;
         int replicableCount = 0;
         Iterator<Integer> workers =
                 threadCounts.values().stream().sorted(Comparator.reverseOrder()).iterator();
-        while (threadCount < demand && workers.hasNext()) {
+        while (threadCount < Math.min(demand, threadShare) && workers.hasNext()) {
             threadCount += workers.next();
-            replicableCount = Math.max(replicableCount, Math.min(threadCount, usable.size() - threadCount));
+            replicableCount = Math.max(replicableCount, Math.min(threadCount, threadShare - threadCount));
         }
         return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : threadCount;
     }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -111,7 +112,7 @@ class HoldProtocolTest {
                 Map.of(),
                 Map.of(),
                 RowCounts.ZERO);
-        return new DataflowEntry(id, List.of(table), 0, List.of(), true)
+        return new DataflowEntry(id, new QueryGroup(List.of(table), 0), 0, List.of(), true)
                 .withGeneration(new Generation(1, true, List.of(slot, slot), recovery));
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -158,7 +159,7 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     }
 
     private static DataflowEntry createDataflow(int id) {
-        return new DataflowEntry(id, List.of("t"), 0, List.of(), id == 1);
+        return new DataflowEntry(id, new QueryGroup(List.of("t"), 0), 0, List.of(), id == 1);
     }
 
     /** Lets worker "a" report a failure of the current generation of dataflow 1. */

@@ -1,5 +1,8 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.TaskDemand;
+import java.util.stream.IntStream;
+import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -72,14 +75,31 @@ class SlotAllocatorTest {
         assertThat(createAllocator(2).isWellPlaced(getGeneration(2))).isFalse();
     }
 
-    private void createTable(int parallelism, Integer replicaCount) {
+    @Test
+    void dividesTheWorkersAmongGroupsThatNeedMoreThanAllOfThem() {
+        workerIds = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+        createTable(null, null);
+        catalog = catalog.apply(List.of(
+                catalog.getPlan(1).withDemand(new TaskDemand(128, 0, 0)),
+                catalog.getPlan(2).withDemand(new TaskDemand(256, 0, 0)),
+                new DataflowEntry(2, new QueryGroup(List.of("t"), 1), 0, List.of(), /* primary= */ true)));
+
+        List<String> firstWorkerIds = startDataflow(1, /* primary= */ true);
+
+        assertThat(firstWorkerIds).hasSize(40);
+        assertThat(createAllocator(2).chooseRestartSlots())
+                .hasSize(40)
+                .noneMatch(slot -> firstWorkerIds.contains(slot.workerId()));
+    }
+
+    private void createTable(Integer parallelism, Integer replicaCount) {
         catalog = catalog.apply(List.of(MembershipFixture.createStream()
                 .withTiming(new StreamTiming(Map.of(), null, null, parallelism, replicaCount))));
     }
 
     private List<String> startDataflow(int id, boolean primary) {
         catalog = catalog.apply(List.of(
-                new DataflowEntry(id, List.of("t"), 0, List.of(), primary),
+                new DataflowEntry(id, new QueryGroup(List.of("t"), 0), 0, List.of(), primary),
                 new DataflowChange.ProposeGeneration().forDataflow(id)));
         List<Generation.TaskSlot> slots = createAllocator(id).chooseRestartSlots();
         var activation = new DataflowChange.ActivateGeneration(

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
@@ -32,6 +33,7 @@ public final class CatalogEditor {
     private final Namespace namespace;
     private final InstantSource clock;
     private final Executor executor;
+    private final GroupChooser groups;
     private final StreamSampler sampler;
     private final Map<String, CachedTail> tailsByTable = new HashMap<>();
     private CompletableFuture<?> lastStatement = CompletableFuture.completedFuture(null);
@@ -40,12 +42,13 @@ public final class CatalogEditor {
 
     /** Creates an editor that translates queries, parses rows and decodes records on {@code executor}. */
     public CatalogEditor(
-            ClusterControl control, LogService log, Namespace namespace, InstantSource clock, Executor executor) {
+            ClusterControl control, LogService log, Namespace namespace, InstantSource clock, Executor executor, GroupChooser groups) {
         this.control = control;
         this.log = log;
         this.namespace = namespace;
         this.clock = clock;
         this.executor = executor;
+        this.groups = groups;
         sampler = new StreamSampler(control.getStatistics(), log, clock, executor);
     }
 
@@ -71,7 +74,7 @@ public final class CatalogEditor {
             if (statements.getFirst().orReplace()) {
                 user.checkOwner(context.catalog(), statements.getFirst().name());
             }
-            return new QueryCreation(context, user, sampler, this::getTail).createQueries(statements);
+            return new QueryCreation(context, user, sampler, this::getTail, groups).createQueries(statements);
         });
         control.deferNewDataflows(creation);
         return creation;

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -18,14 +19,13 @@ import java.util.function.Function;
 final class Dataflows {
     private Dataflows() {}
 
-    /** Returns a new dataflow for the streams of {@code plan}. {@code points} have partition IDs. */
+    /** Returns a new dataflow of {@code group}. {@code points} have partition IDs. */
     static DataflowEntry createDataflow(
-            Catalog catalog, int id, LogicalPlan plan, long startNanos, List<SourcePoint> points) {
-        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
-        List<String> tables = inputs.stream().map(DataflowInput::table).toList();
+            Catalog catalog, int id, QueryGroup group, long startNanos, List<SourcePoint> points) {
+        List<DataflowInput> inputs = group.listInputs();
         // A dataflow with a further stream may have failed because of that one.
         catalog.dataflows().values().stream()
-                .filter(other -> !other.isSideOutputPass() && tables.containsAll(other.listTables()))
+                .filter(other -> !other.isSideOutputPass() && group.tables().containsAll(other.listTables()))
                 .forEach(Dataflows::checkHealthy);
         // A partition that the catalog does not have yet joins later, with a recorded watermark.
         List<SourcePoint> startPoints = inputs.stream()
@@ -34,11 +34,11 @@ final class Dataflows {
                 .toList();
         DataflowEntry dataflow = new DataflowEntry(
                 id,
-                tables,
+                group,
                 startNanos,
                 startPoints,
-                CatalogLookup.findPrimary(catalog, plan).isEmpty());
-        for (String table : tables) {
+                CatalogLookup.findPrimary(catalog, group).isEmpty());
+        for (String table : group.tables()) {
             dataflow = new SideOutputOwnership(catalog, table).assignOffsets(dataflow);
         }
         return dataflow;

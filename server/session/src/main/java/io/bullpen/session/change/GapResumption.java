@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -185,18 +186,18 @@ final class GapResumption {
         }
         changes.addAll(gaps);
         long startNanos = gaps.getFirst().endNanos();
-        Map<List<DataflowInput>, DataflowEntry> successors = new HashMap<>();
+        Map<QueryGroup, DataflowEntry> successors = new HashMap<>();
         for (int index = 0; index < queries.size(); index++) {
             QueryVersion version = createVersion(queries.get(index));
-            LogicalPlan plan = version.draft().plan();
-            DataflowEntry successor = successors.computeIfAbsent(DataflowInput.listInputs(plan), inputs -> {
-                List<SourcePoint> points = inputs.stream()
+            QueryGroup group = CatalogLookup.getDataflow(context.catalog(), queries.get(index)).getGroup();
+            DataflowEntry successor = successors.computeIfAbsent(group, _ -> {
+                List<SourcePoint> points = group.listInputs().stream()
                         .flatMap(input ->
                                 input.qualifyPoints(Objects.requireNonNull(pointsByTable.get(input.table()))).stream())
                         .toList();
                 Catalog changed = latest.apply(changes);
                 DataflowEntry created = Dataflows.createDataflow(
-                        changed, Math.max(minDataflowId, changed.nextId()), plan, startNanos, points);
+                        changed, Math.max(minDataflowId, changed.nextId()), group, startNanos, points);
                 changes.add(created);
                 return created;
             });

@@ -1,5 +1,7 @@
 package io.bullpen.session.change;
 
+import io.bullpen.session.lookup.GroupChooser;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
@@ -37,16 +39,20 @@ final class QueryCreation {
     private final SessionUser owner;
     private final StreamSampler sampler;
     private final Function<StreamEntry, StreamTail> tails;
+    private final GroupChooser groups;
+    private final int threadCount;
     private final List<QueryVersion> versions = new ArrayList<>();
     private final List<StandingQuery> plannedQueries = new ArrayList<>();
     private final List<CompletableFuture<Void>> topicCreations = new ArrayList<>();
 
     QueryCreation(
-            ChangeContext context, SessionUser owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails) {
+            ChangeContext context, SessionUser owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails, GroupChooser groups) {
         this.context = context;
         this.owner = owner;
         this.sampler = sampler;
         this.tails = tails;
+        this.groups = groups;
+        threadCount = context.control().getStatus().countActiveThreads();
     }
 
     /** Executes the first of {@code statements} and those that can join its batch, and returns their count. */
@@ -80,7 +86,7 @@ final class QueryCreation {
                 context.catalog(),
                 new Definition.View(
                         statement.name(), existing.owner(), statement.query().text(), plan.columns()));
-        return preparePlanning(plan)
+        return preparePlanning(plan, CatalogLookup.getDataflow(context.catalog(), existing).getGroup())
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
                         .withOutputOf(existing.query())
@@ -101,7 +107,7 @@ final class QueryCreation {
         if (!versions.stream().allMatch(version -> canShareBatch(version.draft(), statement, plan))) {
             return CompletableFuture.completedFuture(false);
         }
-        return preparePlanning(plan)
+        return preparePlanning(plan, chooseGroup(plan))
                 .thenCompose(planning -> {
                     QueryDraft provisional = QueryDraft.planOutput(
                             statement.name(), statement.query(), statement.options(), plan, planning);
@@ -136,13 +142,17 @@ final class QueryCreation {
         versions.add(QueryVersion.createFirst(draft, draft.getTopic(context.namespace()), owner.name()));
     }
 
-    private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan) {
+    private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan, QueryGroup group) {
         CompletableFuture<?> sample =
                 versions.isEmpty() ? sampler.ensureSamples(context.catalog(), plan) : CompletableFuture.allOf();
         return sample.thenApplyAsync(
-                _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan)
+                _ -> PlanningContexts.forNewQuery(context.control(), context.catalog(), plan, group)
                         .addQueries(plannedQueries),
                 context.executor());
+    }
+
+    private QueryGroup chooseGroup(LogicalPlan plan) {
+        return groups.chooseGroup(context.catalog(), plan, threadCount);
     }
 
     private LogicalPlan translateQuery(SqlText query) {
@@ -153,7 +163,7 @@ final class QueryCreation {
     }
 
     private CompletableFuture<Catalog> startQueries() {
-        QueryPlacement placement = new QueryPlacement(context, versions);
+        QueryPlacement placement = new QueryPlacement(context, chooseGroup(versions.getFirst().draft().plan()), versions);
         CompletableFuture<Void> topics = CompletableFuture.allOf(topicCreations.toArray(CompletableFuture<?>[]::new));
         Long startNanos = versions.getFirst().draft().options().startNanos();
         return startNanos == null

@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 /** Chooses the start time and the dataflow that new query versions share, and records them. */
 final class QueryPlacement {
     private final ChangeContext context;
+    private final QueryGroup group;
     private final LogicalPlan plan;
     private final List<StreamEntry> streams;
     private final List<QueryVersion> versions;
@@ -36,7 +38,8 @@ final class QueryPlacement {
 
     private record ScannedStream(LatestStart start, long latestNanos) {}
 
-    QueryPlacement(ChangeContext context, List<QueryVersion> versions) {
+    QueryPlacement(ChangeContext context, QueryGroup group, List<QueryVersion> versions) {
+ this.group = group;
         this.context = context;
         this.versions = versions;
         plan = versions.getFirst().draft().plan();
@@ -124,7 +127,7 @@ final class QueryPlacement {
     private CompletableFuture<Catalog> tryJoinAny(long startNanos, Predicate<DataflowEntry> eligible) {
         CompletableFuture<Catalog> attempt =
                 mapStreams(context::checkSourceTopic).thenApply(_ -> context.catalog());
-        for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), plan)) {
+        for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), group)) {
             if (dataflow.error() == null
                     && eligible.test(dataflow)
                     && dataflow.startNanos() <= startNanos
@@ -139,7 +142,7 @@ final class QueryPlacement {
     }
 
     private Optional<DataflowEntry> findPrimary() {
-        return CatalogLookup.findPrimary(context.catalog(), plan);
+        return CatalogLookup.findPrimary(context.catalog(), group);
     }
 
     private <T> CompletableFuture<List<T>> mapStreams(Function<StreamEntry, CompletableFuture<T>> request) {
@@ -186,7 +189,7 @@ final class QueryPlacement {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
             DataflowEntry dataflow =
-                    Dataflows.createDataflow(latest, firstQueryId + versions.size(), plan, startNanos, points);
+                    Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
             List<CatalogChange> changes = new ArrayList<>(streamChanges);
             changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
             return CompletableFuture.completedFuture(changes);

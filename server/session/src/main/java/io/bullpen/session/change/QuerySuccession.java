@@ -163,7 +163,7 @@ final class QuerySuccession {
                                         Dataflows.createDataflow(
                                                 latest,
                                                 latest.nextId() + 1,
-                                                draft.plan(),
+                                                dataflow.getGroup(),
                                                 writer.endNanos(),
                                                 points))))));
     }
@@ -203,7 +203,7 @@ final class QuerySuccession {
     }
 
     private QueryPlacement placeVersion(long outputStartNanos) {
-        return new QueryPlacement(context, List.of(createVersion(draft, outputStartNanos, List.of())));
+        return new QueryPlacement(context, dataflow.getGroup(), List.of(createVersion(draft, outputStartNanos, List.of())));
     }
 
     /** {@code writerChanges} come last, so they prevail if the writer is the current version. */

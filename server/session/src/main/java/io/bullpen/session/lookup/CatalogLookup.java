@@ -1,5 +1,6 @@
 package io.bullpen.session.lookup;
 
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -108,11 +109,10 @@ public final class CatalogLookup {
         return catalog.queries().values().stream().filter(QueryEntry::isCurrent).toList();
     }
 
-    /** Returns the current queries with which {@code plan} can share operators. */
-    public static List<StandingQuery> listQueriesOnSameStream(Catalog catalog, LogicalPlan plan) {
-        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
+    /** Returns the current queries of {@code group}, which can share operators. */
+    public static List<StandingQuery> listQueries(Catalog catalog, QueryGroup group) {
         return listCurrentQueries(catalog).stream()
-                .filter(entry -> getDataflow(catalog, entry).listInputs().equals(inputs))
+                .filter(entry -> getDataflow(catalog, entry).getGroup().equals(group))
                 .map(QueryEntry::query)
                 .toList();
     }
@@ -143,17 +143,15 @@ public final class CatalogLookup {
         return Objects.requireNonNull(catalog.dataflows().get(query.dataflowId()));
     }
 
-    /** Returns the dataflows that read the same streams as {@code plan}. */
-    public static List<DataflowEntry> listDataflows(Catalog catalog, LogicalPlan plan) {
-        List<DataflowInput> inputs = DataflowInput.listInputs(plan);
+    public static List<DataflowEntry> listDataflows(Catalog catalog, QueryGroup group) {
         return catalog.dataflows().values().stream()
                 .filter(dataflow ->
-                        !dataflow.isSideOutputPass() && dataflow.listInputs().equals(inputs))
+                        !dataflow.isSideOutputPass() && dataflow.getGroup().equals(group))
                 .toList();
     }
 
-    public static Optional<DataflowEntry> findPrimary(Catalog catalog, LogicalPlan plan) {
-        return listDataflows(catalog, plan).stream()
+    public static Optional<DataflowEntry> findPrimary(Catalog catalog, QueryGroup group) {
+        return listDataflows(catalog, group).stream()
                 .filter(DataflowEntry::primary)
                 .findFirst();
     }

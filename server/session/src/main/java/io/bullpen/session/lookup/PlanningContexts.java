@@ -1,5 +1,6 @@
 package io.bullpen.session.lookup;
 
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -14,14 +15,14 @@ import java.util.List;
 public final class PlanningContexts {
     private PlanningContexts() {}
 
-    /** Returns the context of a query that will end up in the primary dataflow of its stream. */
-    public static PlanningContext forNewQuery(ClusterControl control, Catalog catalog, LogicalPlan plan) {
-        PlanChoices choices = CatalogLookup.findPrimary(catalog, plan)
+    /** Returns the context of a query that will end up in the primary dataflow of {@code group}. */
+    public static PlanningContext forNewQuery(ClusterControl control, Catalog catalog, LogicalPlan plan, QueryGroup group) {
+        PlanChoices choices = CatalogLookup.findPrimary(catalog, group)
                 .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
                 .orElse(PlanChoices.NONE);
         return new PlanningContext(
                 plan.findStream(),
-                CatalogLookup.listQueriesOnSameStream(catalog, plan),
+                CatalogLookup.listQueries(catalog, group),
                 choices,
                 analyzeStream(control, catalog, plan));
     }

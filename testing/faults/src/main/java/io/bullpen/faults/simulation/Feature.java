@@ -31,6 +31,7 @@ public enum Feature {
     RESCALING_TAKEOVER,
     TRUNCATED_CATALOG,
     MERGE_OF_SEVERAL_STREAMS,
+    SEVERAL_QUERY_GROUPS,
     SIDE_OUTPUT_PASS;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
@@ -105,6 +106,7 @@ public enum Feature {
                 catalog.dataflows().values().stream()
                         .anyMatch(dataflow -> dataflow.listTables().size() > 1
                                 && !dataflow.merges().stream().allMatch(Merge::isPending));
+            case SEVERAL_QUERY_GROUPS -> catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
             case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -101,7 +102,7 @@ public final class Scenario {
                 random.nextInt(1, 5),
                 random.nextInt(2, 6),
                 spillDirectory);
-        cluster = new SimulatedCluster(simulator, settings);
+        cluster = new SimulatedCluster(simulator, settings, seed % 5 == 0 ? new GroupChooser(0, 1) : GroupChooser.DEFAULT);
         List<String> topics = seed < 0 ? SimulatedFeed.TOPICS : List.of(SimulatedFeed.TOPIC);
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -35,6 +36,7 @@ public final class SimulatedCluster {
     private final SimulatedLog log;
     private final SimulatedNetwork network;
     private final TaskSettings settings;
+    private final GroupChooser groups;
     private final SortedMap<String, SimulatedProcess> processes = new TreeMap<>();
     private final SortedMap<String, CoordinatorNode> coordinators = new TreeMap<>();
     private final SortedMap<String, Worker> workers = new TreeMap<>();
@@ -42,8 +44,13 @@ public final class SimulatedCluster {
     private record CoordinatorNode(Coordinator coordinator, CatalogEditor editor) {}
 
     public SimulatedCluster(Simulator simulator, TaskSettings settings) {
+ this(simulator, settings, GroupChooser.DEFAULT);
+ }
+
+ SimulatedCluster(Simulator simulator, TaskSettings settings, GroupChooser groups) {
         this.simulator = simulator;
         this.settings = settings;
+        this.groups = groups;
         log = new SimulatedLog(simulator);
         network = new SimulatedNetwork(simulator);
     }
@@ -73,8 +80,7 @@ public final class SimulatedCluster {
                 coordinator,
                 environment.log(),
                 Namespace.DEFAULT,
-                clock,
-                getProcess(name).createThread());
+                clock, getProcess(name).createThread(), groups);
         coordinators.put(name, new CoordinatorNode(coordinator, editor));
         coordinator.start();
     }

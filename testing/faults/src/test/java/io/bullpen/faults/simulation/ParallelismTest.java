@@ -1,5 +1,9 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.PlanEntry;
+import io.bullpen.catalog.TaskDemand;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -47,5 +51,33 @@ class ParallelismTest extends ClusterFixture {
 
         assertThat(getCatalog().listAssignedSlots()).hasSize(taskCount);
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void aFullDataflowSendsNewQueriesToAnotherGroupIfThereAreThreadsForIt() {
+        PlanEntry plan = getCatalog().getPlan(getDataflow("totals").id());
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(plan.withDemand(new TaskDemand(128, 0, 0)))));
+        execute("CREATE QUERY shared AS SELECT name FROM events");
+        cluster.startWorker("large", 40);
+        runFeed(500);
+        execute("CREATE QUERY separate AS SELECT name FROM events");
+        execute("ALTER TABLE events SET ('parallelism' = '2')");
+        runFeed(3000);
+        execute("CREATE OR REPLACE QUERY separate AS " + TOTALS);
+        appendEvent(0, 5000);
+        runFeed(12_000);
+
+        assertThat(getCatalog().dataflows()).hasSize(2);
+        assertThat(getDataflow("shared").groupNumber()).isZero();
+        assertThat(getDataflow("separate").groupNumber()).isOne();
+        assertOutputIsCurrent("separate");
+        assertThat(countRecords("bullpen.late.events")).isOne();
+        assertOutputEqualsReference();
+    }
+
+    private DataflowEntry getDataflow(String query) {
+        return getProgress(query).progress().dataflow();
     }
 }
