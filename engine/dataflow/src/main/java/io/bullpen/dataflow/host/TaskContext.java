@@ -24,10 +24,17 @@ public record TaskContext(
     /** The product of steps per second and the side of the grid, to which a task's message rate is proportional. */
     private static final int MAX_GRID_STEP_RATE = 42;
 
+    private static final int MAX_FETCH_INTERVAL_MILLIS = 40;
+
     /** Returns the least time between steps. It divides a second evenly, because each whole second starts a step. */
     public int getStepIntervalMillis() {
         int stepsPerSecond = (int) Math.ceil(MAX_GRID_STEP_RATE / Math.sqrt(getTaskCount()));
         return Math.max(getSettings().stepIntervalMillis(), Math.ceilDiv(1000, stepsPerSecond));
+    }
+
+    /** Returns the time between fetches at the end of the log. The oldest fetch of any reader delays every result. */
+    public int getFetchIntervalMillis() {
+        return Math.min(getStepIntervalMillis() / 4, MAX_FETCH_INTERVAL_MILLIS);
     }
 
     public int getTaskCount() {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.host;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
@@ -9,7 +10,7 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.List;
 import java.util.Map;
 
-/** One task's position in the {@link TaskGrid}, and its messages to the other tasks of its generation. */
+/** One task's position in the {@link TaskGrid}, and its messages to the other tasks of its generation. Any thread may call it. */
 public final class TaskLinks {
     public static final int SEQUENCER_TASK = 0;
 
@@ -18,8 +19,8 @@ public final class TaskLinks {
     private final TaskHost host;
     private final TaskGrid grid;
     private final List<Integer> children;
-    private long sentMessageCount;
-    private long sentByteCount;
+    private final LongAdder sentMessageCount = new LongAdder();
+    private final LongAdder sentByteCount = new LongAdder();
 
     public TaskLinks(TaskId id, Generation generation, TaskHost host) {
         this.id = id;
@@ -46,15 +47,15 @@ public final class TaskLinks {
     }
 
     public Map<TaskMetric, Long> getMetrics() {
-        return Map.of(TaskMetric.EXCHANGE_MESSAGES, sentMessageCount, TaskMetric.EXCHANGE_BYTES, sentByteCount);
+        return Map.of(TaskMetric.EXCHANGE_MESSAGES, sentMessageCount.sum(), TaskMetric.EXCHANGE_BYTES, sentByteCount.sum());
     }
 
     public void sendMessage(int receiver, TaskMessage message) {
         if (receiver != id.index()) {
-            sentMessageCount++;
-            sentByteCount += message instanceof TaskMessage.Bundle bundle
+            sentMessageCount.increment();
+            sentByteCount.add(message instanceof TaskMessage.Bundle bundle
                     ? ShuffleMessage.countBytes(bundle.shuffleMessages())
-                    : 0;
+                    : 0);
         }
         host.sendMessage(generation.tasks().get(receiver).address(), id.withIndex(receiver), id.index(), message);
     }

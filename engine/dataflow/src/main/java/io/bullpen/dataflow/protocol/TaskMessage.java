@@ -18,7 +18,7 @@ public sealed interface TaskMessage
     /**
      * Tells the sequencer what a task, or a subtree of tasks, can do next.
      *
-     * @param announcedStep the last step that {@code limit} takes into account
+     * @param announcedStep the last step that {@code limit} takes into account. Without source partitions that is every step, so the next one need not wait for a report.
      * @param limit the furthest end of the next step
      * @param backlogged true if the row budget, not a watermark, determines {@code limit}
      * @param creditedStep the last step for which the task holds no more than its share of memory
@@ -57,7 +57,7 @@ public sealed interface TaskMessage
      * Announces a step.
      *
      * @param catalogVersion the catalog version that a task must have before it runs the step
-     * @param backlogged true if the row budget ends the step before the watermark
+     * @param backlogged true if the step has a whole row budget, which was waiting for it
      * @param nextRowBudget the rows per reader for the step after this one
      */
     record StepStart(

@@ -146,6 +146,10 @@ final class SourceReader {
                 .toList());
     }
 
+    boolean hasPartitions() {
+        return !partitions.isEmpty();
+    }
+
     long getFetchWaitMillis() {
         return fetching && heldFetch == null ? context.scope().getElapsedMillis() - fetchStartMillis : 0;
     }
@@ -253,7 +257,7 @@ final class SourceReader {
         sink.flush();
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getStepIntervalMillis() / 4;
+        long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getFetchIntervalMillis();
         context.scope()
                 .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
     }

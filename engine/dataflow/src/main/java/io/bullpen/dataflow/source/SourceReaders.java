@@ -85,6 +85,10 @@ public final class SourceReaders {
                 .toList();
     }
 
+    public boolean hasPartitions() {
+        return readers.stream().anyMatch(SourceReader::hasPartitions);
+    }
+
     public long getFetchWaitMillis() {
         return readers.stream()
                 .mapToLong(SourceReader::getFetchWaitMillis)

@@ -24,12 +24,12 @@ public final class ProgressReporter {
     private TaskMessage.@Nullable Progress reported;
 
     public ProgressReporter(
-            TaskLinks links, Scope scope, int stepIntervalMillis, Consumer<TaskMessage.Progress> receiver) {
+            TaskLinks links, Scope scope, int fetchIntervalMillis, Consumer<TaskMessage.Progress> receiver) {
         this.links = links;
         this.scope = scope;
         this.receiver = receiver;
         boolean inner = !links.isSequencerTask() && links.getChildCount() > 0;
-        watermarkDelayMillis = inner ? stepIntervalMillis / 4 : 0;
+        watermarkDelayMillis = inner ? fetchIntervalMillis / 2 : 0;
     }
 
     /** Takes the progress of this task, or of the subtree of one of its children. */

@@ -70,6 +70,10 @@ public final class Sequencer {
     private long lastStep;
     private Position lastEnd;
     private long nextStepMillis;
+
+    /** True if the next step has had to wait for rows. It is then not behind, even if they fill the row budget. */
+    private boolean waitedForRows;
+
     private TaskMessage.@Nullable Progress progress;
     /** The active generation's committed position and later step ends, or null if this generation is the active one. */
     private @Nullable NavigableSet<Position> followedEnds;
@@ -187,6 +191,7 @@ public final class Sequencer {
         }
         Position limit = progress.limit();
         boolean backlogged = progress.backlogged();
+        waitedForRows |= !backlogged && progress.creditedStep() + 1 >= lastStep;
         if (planOutdated || !Position.min(limit, stop).isAbove(lastEnd)) {
             if (planOutdated || isCheckpointDue(lastEnd)) {
                 startStep(lastEnd, false);
@@ -272,8 +277,17 @@ public final class Sequencer {
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
         announcer.accept(new TaskMessage.StepStart(
-                lastStep, end, catalog.version(), checkpoint, planChange, full, nextRowBudget));
-        nextStepMillis = scope.getElapsedMillis() + intervalMillis;
-        scope.schedule(intervalMillis, this::tryStartStep);
+                lastStep, end, catalog.version(), checkpoint, planChange, full && !waitedForRows, nextRowBudget));
+        waitedForRows = false;
+        int delayMillis = computeDelayMillis(end);
+        nextStepMillis = scope.getElapsedMillis() + delayMillis;
+        scope.schedule(delayMillis, this::tryStartStep);
+    }
+
+    /** The last step of a second waits a little longer for its end, or the results of windows would queue behind it. */
+    private int computeDelayMillis(Position start) {
+        int extendedMillis = Math.clamp(intervalMillis * 5L / 4, 0, Integer.MAX_VALUE);
+        int remainingMillis = 1000 - Math.floorMod(TimeUnit.NANOSECONDS.toMillis(start.timeNanos()), 1000);
+        return remainingMillis < extendedMillis ? extendedMillis : intervalMillis;
     }
 }

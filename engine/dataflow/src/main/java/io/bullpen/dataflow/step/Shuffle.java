@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  *
  * <p>Large output takes several <em>rounds</em>. A task sends one only after it has received the previous one from all
  * tasks, so no receiver has more than two in transit.
+ *
+ * <p>A bundle is handled by the thread that delivers it, so a relay never waits for a stage of the relaying task, and that
+ * task's thread wakes once per round.
  */
 final class Shuffle {
     private final TaskLinks links;
@@ -55,14 +58,18 @@ final class Shuffle {
                 grid::getColumn);
     }
 
+    /** Any thread may call it. */
     void onBundle(TaskMessage.Bundle bundle) {
         Hop hop = new Hop(bundle.step(), bundle.stage(), bundle.round(), bundle.relayed());
-        List<TaskMessage.Bundle> bundles = arrivedBundles.computeIfAbsent(hop, _ -> new ArrayList<>());
-        bundles.add(bundle);
-        if (bundles.size() < (hop.relayed() ? columnTasks.size() : senderCount)) {
-            return;
+        List<TaskMessage.Bundle> bundles;
+        synchronized (arrivedBundles) {
+            bundles = arrivedBundles.computeIfAbsent(hop, _ -> new ArrayList<>());
+            bundles.add(bundle);
+            if (bundles.size() < (hop.relayed() ? columnTasks.size() : senderCount)) {
+                return;
+            }
+            arrivedBundles.remove(hop);
         }
-        arrivedBundles.remove(hop);
         List<ShuffleMessage> shuffleMessages = new ArrayList<>();
         bundles.forEach(each -> shuffleMessages.addAll(each.shuffleMessages()));
         boolean continued = bundles.stream().anyMatch(TaskMessage.Bundle::continued);

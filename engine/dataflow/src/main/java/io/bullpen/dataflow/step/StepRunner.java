@@ -74,7 +74,7 @@ public final class StepRunner {
         announcedEnd = context.getCheckpoint().position();
         finishedReplayPoints =
                 context.links().isSequencerTask() ? context.getCheckpoint().replayPoints() : List.of();
-        shuffle = new Shuffle(context.links(), this::onStageInput);
+        shuffle = new Shuffle(context.links(), input -> context.scope().execute(() -> onStageInput(input)));
     }
 
     public void restoreState(List<StoredState> filesByTask) {
@@ -93,6 +93,7 @@ public final class StepRunner {
         scheduleRun();
     }
 
+    /** Any thread may call it. */
     public void onBundle(TaskMessage.Bundle bundle) {
         shuffle.onBundle(bundle);
     }
@@ -118,7 +119,7 @@ public final class StepRunner {
         PendingStep step = Objects.requireNonNull(pendingSteps.get(input.step()));
         step.addRound(input, context.getTaskCount(), context.pages());
         if (input.continued()) {
-            context.scope().execute(() -> sendRound(step, input.stage(), input.round() + 1));
+            sendRound(step, input.stage(), input.round() + 1);
         } else {
             scheduleRun();
         }

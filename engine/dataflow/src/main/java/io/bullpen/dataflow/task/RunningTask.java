@@ -93,7 +93,7 @@ final class RunningTask {
                         this::announceStep)
                 : null;
         reporter = new ProgressReporter(
-                context.links(), context.scope(), context.getStepIntervalMillis(), this::reportProgress);
+                context.links(), context.scope(), context.getFetchIntervalMillis(), this::reportProgress);
         stateMonitor = new StateMonitor(context.getSettings(), context.scope(), context.pages());
         rowBudget = RowBudget.getInitialRows(context.getSettings());
     }
@@ -124,6 +124,18 @@ final class RunningTask {
         onProgress();
     }
 
+    /** Any thread may call it. What other tasks wait for is forwarded at once, because this task may be in a long stage. */
+    void deliverMessage(int sender, TaskMessage message) {
+        if (message instanceof TaskMessage.Bundle) {
+            onMessage(sender, message);
+            return;
+        }
+        if (message instanceof TaskMessage.StepStart) {
+            context.links().sendToChildren(message);
+        }
+        context.scope().execute(() -> onMessage(sender, message));
+    }
+
     void onMessage(int sender, TaskMessage message) {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
@@ -135,7 +147,6 @@ final class RunningTask {
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {
-                context.links().sendToChildren(start);
                 announcedStep = start.step();
                 rowBudget = start.nextRowBudget();
                 readers.onStepAnnounced(start.end());
@@ -247,7 +258,7 @@ final class RunningTask {
             creditedStep = runner.getFinishedStep();
         }
         TaskMessage.Progress progress = new TaskMessage.Progress(
-                announcedStep,
+                readers.hasPartitions() ? announcedStep : Long.MAX_VALUE,
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
                 creditedStep,

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's share of one generation of a dataflow. Any thread may call its methods, which only queue work. A task
+ * One thread's share of one generation of a dataflow. Any thread may call its methods, which only queue or forward work. A task
  * never recovers by itself: its first failure stops it, and the coordinator starts another generation.
  */
 public final class Task {
@@ -40,7 +40,7 @@ public final class Task {
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
 
-    private @Nullable RunningTask running;
+    private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
 
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
@@ -93,7 +93,13 @@ public final class Task {
     }
 
     public void deliverMessage(int sender, TaskMessage message) {
-        postEvent(task -> task.onMessage(sender, message));
+        RunningTask started = running;
+        if (started != null) {
+            started.deliverMessage(sender, message);
+        } else {
+            // No step is announced before every task has started.
+            postEvent(task -> task.onMessage(sender, message));
+        }
     }
 
     /** Delivers a catalog in which this task's generation is still active or a standby. */

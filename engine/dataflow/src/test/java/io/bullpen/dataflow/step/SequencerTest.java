@@ -68,6 +68,29 @@ class SequencerTest {
     }
 
     @Test
+    void extendsTheLastStepOfASecondByUpToAQuarterOfTheInterval() {
+        startSequencer();
+        reportLimit(900_000_000);
+        reportLimit(990_000_000);
+
+        simulator.runFor(INTERVAL_MILLIS + 20);
+        assertStepEnds(900_000_000);
+        simulator.runFor(5);
+        assertStepEnds(900_000_000, 990_000_000);
+    }
+
+    @Test
+    void aFullStepIsUrgentOnlyIfItsRowsWereWaiting() {
+        startSequencer();
+        reportLimit(10);
+        reportLimit(20);
+        reportBacklog(Position.atTime(30));
+        reportBacklog(Position.atTime(40));
+
+        assertThat(steps).extracting(TaskMessage.StepStart::isUrgent).containsExactly(false, false, true);
+    }
+
+    @Test
     void ignoresALimitThatPrecedesTheLastAnnouncement() {
         startSequencer();
         reportLimit(10);

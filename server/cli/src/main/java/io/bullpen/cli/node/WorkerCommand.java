@@ -1,5 +1,6 @@
 package io.bullpen.cli.node;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
         description = "Run a worker in the foreground. On SIGTERM it hands over its tasks, then exits.")
 public final class WorkerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCommand.class);
+    private static final int STEPS_PER_LATENCY_TARGET = 4;
+    private static final int MAX_STEPS_PER_SECOND = 20;
     private static final int DRAIN_TIMEOUT_SECONDS = 25;
 
     /** The heap of the libraries, the catalog and the plans. */
@@ -45,10 +48,9 @@ public final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--step-interval",
             paramLabel = "DURATION",
-            defaultValue = "100ms",
             description =
-                    "The least time between steps, which a large cluster raises. A longer one costs latency and saves CPU.")
-    private Duration stepInterval = Duration.ZERO;
+                    "The least time between steps, which a large cluster raises. A longer one costs latency and saves CPU. Default: a quarter of the latency target.")
+    private @Nullable Duration stepInterval;
 
     @Option(
             names = "--latency-target",
@@ -74,7 +76,7 @@ public final class WorkerCommand implements Callable<Integer> {
         TaskSettings settings = TaskSettings.forHeap(
                         taskHeapBytes / threadCount, node.getDataDirectory().resolve("spill"))
                 .withIntervals(
-                        Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE),
+                        resolveStepIntervalMillis(),
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
@@ -84,6 +86,15 @@ public final class WorkerCommand implements Callable<Integer> {
         worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
+    }
+
+    /** The default divides a second evenly, because each whole second ends a step. */
+    private int resolveStepIntervalMillis() {
+        if (stepInterval != null) {
+            return Math.clamp(stepInterval.toMillis(), 1, Integer.MAX_VALUE);
+        }
+        long stepsPerSecond = Math.ceilDiv(STEPS_PER_LATENCY_TARGET * 1000L, Math.max(1, latencyTarget.toMillis()));
+        return Math.ceilDiv(1000, Math.clamp(stepsPerSecond, 1, MAX_STEPS_PER_SECOND));
     }
 
     private static void drainWorker(Worker worker) {
