@@ -32,7 +32,7 @@ public record DataflowEntry(
         @Stored("id") int id,
         @Stored("table") String table,
         @Stored(value = "otherTables", defaultJson = "[]") List<String> otherTables,
- @Stored(value = "groupNumber", defaultJson = "0") int groupNumber,
+        @Stored(value = "groupNumber", defaultJson = "0") int groupNumber,
         @Stored("startNanos") long startNanos,
         @Stored("startPoints") List<SourcePoint> startPoints,
 
@@ -59,7 +59,8 @@ public record DataflowEntry(
         this(
                 id,
                 group.tables().getFirst(),
-                group.tables().stream().skip(1).toList(), group.number(),
+                group.tables().stream().skip(1).toList(),
+                group.number(),
                 startNanos,
                 startPoints,
                 Map.of(),
@@ -75,7 +76,19 @@ public record DataflowEntry(
     DataflowEntry createPass(
             int passId, String stream, List<SourcePoint> points, Map<Integer, List<OffsetRange>> ranges) {
         return new DataflowEntry(
-                passId, stream, List.of(), /* groupNumber= */ 0, Long.MAX_VALUE, points, ranges, List.of(), false, id, List.of(), null, null);
+                passId,
+                stream,
+                List.of(),
+                /* groupNumber= */ 0,
+                Long.MAX_VALUE,
+                points,
+                ranges,
+                List.of(),
+                false,
+                id,
+                List.of(),
+                null,
+                null);
     }
 
     /** Returns the names of its streams, sorted. */
@@ -118,7 +131,8 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables, groupNumber,
+                otherTables,
+                groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,
@@ -195,7 +209,8 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables, groupNumber,
+                otherTables,
+                groupNumber,
                 startNanos,
                 startPoints,
                 newRanges,
@@ -211,7 +226,8 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables, groupNumber,
+                otherTables,
+                groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,
@@ -242,7 +258,8 @@ public record DataflowEntry(
         return new DataflowEntry(
                 id,
                 table,
-                otherTables, groupNumber,
+                otherTables,
+                groupNumber,
                 startNanos,
                 startPoints,
                 sideOutputRanges,

@@ -14,7 +14,11 @@ public record QueryGroup(List<String> tables, int number) {
     public static final int MIN_THREAD_COUNT = 32;
 
     public static QueryGroup of(LogicalPlan plan, int number) {
-        return new QueryGroup(DataflowInput.listInputs(plan).stream().map(DataflowInput::table).toList(), number);
+        return new QueryGroup(
+                DataflowInput.listInputs(plan).stream()
+                        .map(DataflowInput::table)
+                        .toList(),
+                number);
     }
 
     public List<DataflowInput> listInputs() {

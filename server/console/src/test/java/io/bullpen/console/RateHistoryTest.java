@@ -1,9 +1,9 @@
 package io.bullpen.console;
 
-import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
@@ -15,7 +15,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RateHistoryTest {
-    private static final DataflowEntry DATAFLOW = new DataflowEntry(1, new QueryGroup(List.of("events"), 0), 0, List.of(), true);
+    private static final DataflowEntry DATAFLOW =
+            new DataflowEntry(1, new QueryGroup(List.of("events"), 0), 0, List.of(), true);
 
     private final RateHistory history = new RateHistory();
 

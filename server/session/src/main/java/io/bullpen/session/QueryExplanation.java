@@ -1,9 +1,8 @@
 package io.bullpen.session;
 
-import io.bullpen.session.lookup.GroupChooser;
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.dataflow.graph.OperatorProfile;
@@ -13,6 +12,7 @@ import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.change.QueryDraft;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.session.status.DataflowProgress;
 import io.bullpen.session.status.StatusViews;
@@ -39,7 +39,8 @@ final class QueryExplanation {
     /** Explains the plan that {@code CREATE QUERY} would choose now. */
     static ResultTable explainSelect(
             ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan) {
-        QueryGroup group = GroupChooser.DEFAULT.chooseGroup(catalog, plan, control.getStatus().countActiveThreads());
+        QueryGroup group = GroupChooser.DEFAULT.chooseGroup(
+                catalog, plan, control.getStatus().countActiveThreads());
         PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan, group);
         QueryDraft draft = QueryDraft.planQuery(UNNAMED_QUERY, statement.query(), statement.options(), plan, context);
         long startNanos = Objects.requireNonNullElse(statement.options().startNanos(), Long.MIN_VALUE);

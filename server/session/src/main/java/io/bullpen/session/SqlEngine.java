@@ -1,6 +1,5 @@
 package io.bullpen.session;
 
-import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
@@ -9,6 +8,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.session.change.CatalogEditor;
 import io.bullpen.session.change.SessionUser;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.session.system.SystemCatalog;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -39,7 +39,8 @@ public final class SqlEngine implements SqlService {
         this.log = log;
         this.clock = clock;
         this.namespace = namespace;
-        this.editor = new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread, GroupChooser.DEFAULT);
+        this.editor =
+                new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread, GroupChooser.DEFAULT);
     }
 
     @Override

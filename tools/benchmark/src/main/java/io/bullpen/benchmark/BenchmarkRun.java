@@ -206,6 +206,7 @@ final class BenchmarkRun {
                 sampler.getMaxBufferedBytes(),
                 sampler.countGenerations(),
                 sampler.getPlanVersion(),
+                sampler.countWorkersByRole(),
                 processes.readWorkerMebibytes("VmHWM"),
                 memoryProbes.stream().map(CompletableFuture::join).toList());
         Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);

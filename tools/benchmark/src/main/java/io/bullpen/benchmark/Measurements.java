@@ -30,6 +30,7 @@ record Measurements(
         long maxBufferedBytes,
         long generationCount,
         int planVersion,
+        Map<String, Integer> workerCountsByRole,
         List<Long> workerPeakMebibytes,
         List<MemoryProbe> memoryProbes) {
     void addFigures(Report report) {
@@ -108,6 +109,7 @@ record Measurements(
                 .mapToDouble(task -> interval.computeRate(sample ->
                         sample.computedRowsByTask().getOrDefault(task, 0L).doubleValue()))
                 .summaryStatistics();
+        workerCountsByRole.forEach((role, count) -> section.addValue(role + "_workers", count));
         section.addValue("tasks", rates.getCount());
         section.addValue("plan_changes", planVersion);
         section.addInteger("computed_rows_per_second", rates.getSum());

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Polls the operating system and the coordinator, and keeps the history. */
@@ -78,6 +79,12 @@ final class Sampler {
 
     int getPlanVersion() {
         return planVersion;
+    }
+
+    Map<String, Integer> countWorkersByRole() throws SQLException {
+        Map<String, Integer> counts = new TreeMap<>();
+        cluster.visitRows("SHOW WORKERS", row -> counts.merge(row.getString("role"), 1, Integer::sum));
+        return counts;
     }
 
     /** Returns 1 if all queries shared one dataflow and it never recovered. */

@@ -58,6 +58,13 @@ class ReportTest {
     }
 
     @Test
+    void separatesActiveFromIdleWorkers() {
+        assertThat(buildReport(List.of()).formatText())
+                .containsPattern("active workers +2")
+                .containsPattern("idle workers +3");
+    }
+
+    @Test
     void comparesTheBusiestTaskWithTheMean() {
         assertThat(buildReport(List.of()).formatText()).containsPattern("busiest task rows over mean +1.50");
     }
@@ -91,6 +98,7 @@ class ReportTest {
                 0,
                 1,
                 0,
+                Map.of("active", 2, "idle", 3),
                 List.of(),
                 List.of());
         var verification =

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.host;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
@@ -9,6 +8,7 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One task's position in the {@link TaskGrid}, and its messages to the other tasks of its generation. Any thread may call it. */
 public final class TaskLinks {
@@ -47,15 +47,17 @@ public final class TaskLinks {
     }
 
     public Map<TaskMetric, Long> getMetrics() {
-        return Map.of(TaskMetric.EXCHANGE_MESSAGES, sentMessageCount.sum(), TaskMetric.EXCHANGE_BYTES, sentByteCount.sum());
+        return Map.of(
+                TaskMetric.EXCHANGE_MESSAGES, sentMessageCount.sum(), TaskMetric.EXCHANGE_BYTES, sentByteCount.sum());
     }
 
     public void sendMessage(int receiver, TaskMessage message) {
         if (receiver != id.index()) {
             sentMessageCount.increment();
-            sentByteCount.add(message instanceof TaskMessage.Bundle bundle
-                    ? ShuffleMessage.countBytes(bundle.shuffleMessages())
-                    : 0);
+            sentByteCount.add(
+                    message instanceof TaskMessage.Bundle bundle
+                            ? ShuffleMessage.countBytes(bundle.shuffleMessages())
+                            : 0);
         }
         host.sendMessage(generation.tasks().get(receiver).address(), id.withIndex(receiver), id.index(), message);
     }

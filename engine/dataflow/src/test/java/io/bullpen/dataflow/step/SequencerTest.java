@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -11,6 +10,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;

@@ -1,14 +1,14 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.catalog.QueryGroup;
-import java.util.IntSummaryStatistics;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -10,6 +9,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -8,6 +7,7 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.protocol.NodeMessage;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,18 +1,18 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.catalog.TaskDemand;
-import java.util.stream.IntStream;
-import io.bullpen.catalog.QueryGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.catalog.StreamTiming;
+import io.bullpen.catalog.TaskDemand;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package io.bullpen.session.change;
 
-import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
@@ -8,6 +7,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.rows.TableVersion;
 import io.bullpen.session.source.StreamSampler;
@@ -42,7 +42,12 @@ public final class CatalogEditor {
 
     /** Creates an editor that translates queries, parses rows and decodes records on {@code executor}. */
     public CatalogEditor(
-            ClusterControl control, LogService log, Namespace namespace, InstantSource clock, Executor executor, GroupChooser groups) {
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            Executor executor,
+            GroupChooser groups) {
         this.control = control;
         this.log = log;
         this.namespace = namespace;

@@ -1,9 +1,9 @@
 package io.bullpen.session.change;
 
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.QueryException;

@@ -1,13 +1,12 @@
 package io.bullpen.session.change;
 
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourceGap;
@@ -17,7 +16,6 @@ import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.QueryOptions;
@@ -189,7 +187,8 @@ final class GapResumption {
         Map<QueryGroup, DataflowEntry> successors = new HashMap<>();
         for (int index = 0; index < queries.size(); index++) {
             QueryVersion version = createVersion(queries.get(index));
-            QueryGroup group = CatalogLookup.getDataflow(context.catalog(), queries.get(index)).getGroup();
+            QueryGroup group = CatalogLookup.getDataflow(context.catalog(), queries.get(index))
+                    .getGroup();
             DataflowEntry successor = successors.computeIfAbsent(group, _ -> {
                 List<SourcePoint> points = group.listInputs().stream()
                         .flatMap(input ->

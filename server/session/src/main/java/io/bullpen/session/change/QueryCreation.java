@@ -1,16 +1,16 @@
 package io.bullpen.session.change;
 
-import io.bullpen.session.lookup.GroupChooser;
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.session.lookup.PlanningContexts;
 import io.bullpen.session.source.StartPoints;
 import io.bullpen.session.source.StreamSampler;
@@ -46,7 +46,11 @@ final class QueryCreation {
     private final List<CompletableFuture<Void>> topicCreations = new ArrayList<>();
 
     QueryCreation(
-            ChangeContext context, SessionUser owner, StreamSampler sampler, Function<StreamEntry, StreamTail> tails, GroupChooser groups) {
+            ChangeContext context,
+            SessionUser owner,
+            StreamSampler sampler,
+            Function<StreamEntry, StreamTail> tails,
+            GroupChooser groups) {
         this.context = context;
         this.owner = owner;
         this.sampler = sampler;
@@ -86,7 +90,9 @@ final class QueryCreation {
                 context.catalog(),
                 new Definition.View(
                         statement.name(), existing.owner(), statement.query().text(), plan.columns()));
-        return preparePlanning(plan, CatalogLookup.getDataflow(context.catalog(), existing).getGroup())
+        return preparePlanning(
+                        plan,
+                        CatalogLookup.getDataflow(context.catalog(), existing).getGroup())
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
                         .withOutputOf(existing.query())
@@ -163,7 +169,8 @@ final class QueryCreation {
     }
 
     private CompletableFuture<Catalog> startQueries() {
-        QueryPlacement placement = new QueryPlacement(context, chooseGroup(versions.getFirst().draft().plan()), versions);
+        QueryPlacement placement = new QueryPlacement(
+                context, chooseGroup(versions.getFirst().draft().plan()), versions);
         CompletableFuture<Void> topics = CompletableFuture.allOf(topicCreations.toArray(CompletableFuture<?>[]::new));
         Long startNanos = versions.getFirst().draft().options().startNanos();
         return startNanos == null

@@ -1,11 +1,11 @@
 package io.bullpen.session.change;
 
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -39,7 +39,7 @@ final class QueryPlacement {
     private record ScannedStream(LatestStart start, long latestNanos) {}
 
     QueryPlacement(ChangeContext context, QueryGroup group, List<QueryVersion> versions) {
- this.group = group;
+        this.group = group;
         this.context = context;
         this.versions = versions;
         plan = versions.getFirst().draft().plan();

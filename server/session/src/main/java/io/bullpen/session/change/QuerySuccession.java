@@ -203,7 +203,8 @@ final class QuerySuccession {
     }
 
     private QueryPlacement placeVersion(long outputStartNanos) {
-        return new QueryPlacement(context, dataflow.getGroup(), List.of(createVersion(draft, outputStartNanos, List.of())));
+        return new QueryPlacement(
+                context, dataflow.getGroup(), List.of(createVersion(draft, outputStartNanos, List.of())));
     }
 
     /** {@code writerChanges} come last, so they prevail if the writer is the current version. */

@@ -27,12 +27,15 @@ public record GroupChooser(int maxTaskDemand, int minThreadCount) {
                 .filter(group -> !isFull(catalog, group))
                 .findFirst()
                 .orElseGet(() -> Collections.min(
-                        groups, Comparator.comparingInt(group -> CatalogLookup.listQueries(catalog, group).size())));
+                        groups,
+                        Comparator.comparingInt(group ->
+                                CatalogLookup.listQueries(catalog, group).size())));
     }
 
     private boolean isFull(Catalog catalog, QueryGroup group) {
         return CatalogLookup.findPrimary(catalog, group)
-                .filter(dataflow -> catalog.findParallelism(dataflow).isEmpty() && catalog.getTaskDemand(dataflow) > maxTaskDemand)
+                .filter(dataflow ->
+                        catalog.findParallelism(dataflow).isEmpty() && catalog.getTaskDemand(dataflow) > maxTaskDemand)
                 .isPresent();
     }
 }

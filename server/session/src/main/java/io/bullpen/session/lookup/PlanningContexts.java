@@ -1,8 +1,8 @@
 package io.bullpen.session.lookup;
 
-import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -16,7 +16,8 @@ public final class PlanningContexts {
     private PlanningContexts() {}
 
     /** Returns the context of a query that will end up in the primary dataflow of {@code group}. */
-    public static PlanningContext forNewQuery(ClusterControl control, Catalog catalog, LogicalPlan plan, QueryGroup group) {
+    public static PlanningContext forNewQuery(
+            ClusterControl control, Catalog catalog, LogicalPlan plan, QueryGroup group) {
         PlanChoices choices = CatalogLookup.findPrimary(catalog, group)
                 .map(dataflow -> catalog.getPlan(dataflow.id()).getLatest().choices())
                 .orElse(PlanChoices.NONE);

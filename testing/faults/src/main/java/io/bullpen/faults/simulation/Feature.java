@@ -106,7 +106,8 @@ public enum Feature {
                 catalog.dataflows().values().stream()
                         .anyMatch(dataflow -> dataflow.listTables().size() > 1
                                 && !dataflow.merges().stream().allMatch(Merge::isPending));
-            case SEVERAL_QUERY_GROUPS -> catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
+            case SEVERAL_QUERY_GROUPS ->
+                catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
             case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())

@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -17,6 +16,7 @@ import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
@@ -102,7 +102,8 @@ public final class Scenario {
                 random.nextInt(1, 5),
                 random.nextInt(2, 6),
                 spillDirectory);
-        cluster = new SimulatedCluster(simulator, settings, seed % 5 == 0 ? new GroupChooser(0, 1) : GroupChooser.DEFAULT);
+        cluster = new SimulatedCluster(
+                simulator, settings, seed % 5 == 0 ? new GroupChooser(0, 1) : GroupChooser.DEFAULT);
         List<String> topics = seed < 0 ? SimulatedFeed.TOPICS : List.of(SimulatedFeed.TOPIC);
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))

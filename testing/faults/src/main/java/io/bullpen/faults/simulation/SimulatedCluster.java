@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -10,6 +9,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.session.change.CatalogEditor;
 import io.bullpen.session.change.SessionUser;
+import io.bullpen.session.lookup.GroupChooser;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedNetwork;
 import io.bullpen.simulation.SimulatedProcess;
@@ -44,10 +44,10 @@ public final class SimulatedCluster {
     private record CoordinatorNode(Coordinator coordinator, CatalogEditor editor) {}
 
     public SimulatedCluster(Simulator simulator, TaskSettings settings) {
- this(simulator, settings, GroupChooser.DEFAULT);
- }
+        this(simulator, settings, GroupChooser.DEFAULT);
+    }
 
- SimulatedCluster(Simulator simulator, TaskSettings settings, GroupChooser groups) {
+    SimulatedCluster(Simulator simulator, TaskSettings settings, GroupChooser groups) {
         this.simulator = simulator;
         this.settings = settings;
         this.groups = groups;
@@ -80,7 +80,9 @@ public final class SimulatedCluster {
                 coordinator,
                 environment.log(),
                 Namespace.DEFAULT,
-                clock, getProcess(name).createThread(), groups);
+                clock,
+                getProcess(name).createThread(),
+                groups);
         coordinators.put(name, new CoordinatorNode(coordinator, editor));
         coordinator.start();
     }

@@ -1,11 +1,11 @@
 package io.bullpen.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.TaskDemand;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -87,7 +87,8 @@ class StorageFaultTest extends ClusterFixture {
         int writerTask = findWriterTask();
         LogPartition partition = new LogPartition("events", readByWriter ? writerTask : 1 - writerTask);
         // Offset 49 makes the 47th row of each partition final, so its commit stores the writer's read position 50.
-        assertThat(simulator.runUntil(() -> countRecords("bullpen.results.totals") == 2 * 47, 1000)).isTrue();
+        assertThat(simulator.runUntil(() -> countRecords("bullpen.results.totals") == 2 * 47, 1000))
+                .isTrue();
         cluster.getProcess("worker").kill();
         log.truncateRecords(partition, offset);
         runFeed(10_000);
