@@ -23,6 +23,9 @@ final class SourcePartition {
     /** The fetches that may hold unreleased rows, oldest first. */
     private final Deque<Segment> segments = new ArrayDeque<>();
 
+    /** The point in the last checkpoint of an earlier generation. */
+    private SourcePoint inheritedPoint;
+
     private long nextOffset;
     private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
     private long endOffset;
@@ -36,6 +39,7 @@ final class SourcePartition {
     SourcePartition(StreamTable table, SourcePoint start, long nowMillis) {
         this.table = table.name();
         index = start.partition();
+        inheritedPoint = start;
         nextOffset = start.offset();
         endOffset = start.offset();
         watermark = new PartitionWatermark(table, index, start.watermarkNanos());
@@ -110,7 +114,20 @@ final class SourcePartition {
         while (!segments.isEmpty() && segments.getFirst().maxTimeNanos() < released.timeNanos()) {
             segments.removeFirst();
         }
-        return segments.isEmpty() ? getPoint() : segments.getFirst().start();
+        SourcePoint point =
+                segments.isEmpty() ? getPoint() : segments.getFirst().start();
+        boolean earlier = point.offset() < inheritedPoint.offset()
+                || (point.offset() == inheritedPoint.offset()
+                        && point.watermarkNanos() < inheritedPoint.watermarkNanos());
+        return earlier ? inheritedPoint : point;
+    }
+
+    /**
+     * Keeps later replay points at or above {@code point}, below which the archive has deleted its records. A standby's
+     * fetches start at other offsets than those of the generation from which it takes over.
+     */
+    void inheritReplayPoint(SourcePoint point) {
+        inheritedPoint = point;
     }
 
     TaskStatus.PartitionStatus sampleStatus(Scheduler clock) {

@@ -106,6 +106,9 @@ final class SourceReader {
     void inheritPositions(Generation.Recovery recovery) {
         truncationGuard = new TruncationGuard(stream.table().topic(), input, recovery);
         unconfirmedPositions = input.selectValues(recovery.readPositions());
+        List<SourcePoint> points = input.selectPoints(recovery.checkpoint().replayPoints());
+        partitions.forEach(
+                partition -> partition.inheritReplayPoint(SourcePoint.selectPoint(points, partition.getIndex())));
     }
 
     RowBuffer getBuffer() {

@@ -95,6 +95,19 @@ public record ClusterStatus(
                         standby.recovery().checkpoint().position(), Long.MAX_VALUE));
     }
 
+    /** Returns true if the steps and the readers of {@code standby} need nothing that precedes {@code checkpoint}. */
+    public boolean hasPassed(DataflowEntry dataflow, Generation standby, Checkpoint checkpoint) {
+        ReplayMark mark = toMark(dataflow, checkpoint);
+        return !checkpoint
+                        .position()
+                        .isAbove(findStandbyStatus(dataflow, standby).computed())
+                && listTasks(dataflow, standby).stream()
+                        .flatMap(task -> task.partitions().stream())
+                        .allMatch(reader -> reader.nextOffset()
+                                >= mark.getOffset(
+                                        dataflow.getInput(reader.table()).toPartitionId(reader.partition())));
+    }
+
     /** Counts the active copy of {@code dataflow} if it runs, and the standbys that keep up with it. */
     public long countCurrentCopies(DataflowEntry dataflow) {
         return dataflow.listCopies().stream()

@@ -9,7 +9,6 @@ import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -246,8 +245,9 @@ public final class GenerationManager {
                 GenerationPreparer.Preparation prepared,
                 ClusterStatus status) {
             boolean viable = prepared.error() == null && !membership.hasFailed(dataflow.id(), standby);
-            Position computed = status.findStandbyStatus(dataflow, standby).computed();
-            if (viable && !prepared.recovery().checkpoint().position().isAbove(computed)) {
+
+            if (viable
+                    && status.hasPassed(dataflow, standby, prepared.recovery().checkpoint())) {
                 LOGGER.info("Activating standby {} of dataflow {}", standby.number(), dataflow.id());
                 return List.of(new DataflowChange.CompleteTakeover(prepared.recovery()).forDataflow(dataflow.id()));
             }

@@ -2,7 +2,9 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.ReplayMark;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -130,6 +132,27 @@ class StandbyTest extends ClusterFixture {
 
         assertThat(getGeneration().number()).isEqualTo(standbyNumber);
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsTheReplayPointsOfTheLastCheckpointAfterATakeover() {
+        // The standby reads these records in one fetch, of which the last rows stay above the watermark.
+        cluster.getProcess("spare").delayRequests("events", 3200);
+        runFeed(3000);
+        simulator.runFor(3000);
+        cluster.getProcess("worker").kill();
+        simulator.runFor(1000);
+        Checkpoint inherited = getGeneration().recovery().checkpoint();
+
+        List.of(0, 1).forEach(partition -> appendEvent(partition, /* ageMillis= */ 4050));
+        simulator.runFor(3000);
+
+        ReplayMark next = cluster.findLeader()
+                .orElseThrow()
+                .getStatus()
+                .findLatestCheckpoint(getProgress("totals").progress().dataflow());
+        assertThat(next.timeNanos()).isGreaterThan(inherited.position().timeNanos());
+        assertThat(inherited.replayPoints()).allMatch(point -> point.offset() <= next.getOffset(point.partition()));
     }
 
     @Test
