@@ -33,7 +33,8 @@ final class PlanBuilder {
             .thenComparingInt(segment -> segment.input().pipeline().joins().size())
             .thenComparingInt(segment -> -segment.input().keys().size());
 
-    private final WindowPlanner windowPlanner = new WindowPlanner();
+    private final boolean hasOneStream;
+private final WindowPlanner windowPlanner = new WindowPlanner();
     private final Map<String, SharedOver> oversByStateId = new HashMap<>();
     private final Map<String, PlanNode> wholeKeyNodesByStateId = new HashMap<>();
     private final Map<String, PhysicalOperator.WholeKey> wholeKeysByStateId = new HashMap<>();
@@ -45,10 +46,10 @@ final class PlanBuilder {
 
     private record SharedOver(PlanNode node, Map<String, StartedCall> callsByName) {}
 
-    private PlanBuilder() {}
+    private PlanBuilder(boolean hasOneStream) { this.hasOneStream = hasOneStream; }
 
     static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
-        PlanBuilder builder = new PlanBuilder();
+        PlanBuilder builder = new PlanBuilder(tables.size() == 1 && queries.stream().allMatch(query -> query.plan().getStreams().size() == 1));
         tables.forEach(builder::addScan);
         List<Remainder> remainders = queries.stream()
                 .sorted(Comparator.comparingInt(StandingQuery::id))
@@ -69,7 +70,7 @@ final class PlanBuilder {
 
     private PlanNode addScan(StreamTable table) {
         return scansByTable.computeIfAbsent(
-                table.name(), name -> PlanNode.createScan(scansByTable.isEmpty() ? "scan" : "scan$" + name, table));
+                table.name(), name -> PlanNode.createScan(hasOneStream ? "scan" : "scan$" + name, table));
     }
 
     private List<Remainder> addNextSegments(List<Remainder> remainders) {

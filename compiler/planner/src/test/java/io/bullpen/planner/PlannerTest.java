@@ -1,9 +1,14 @@
 package io.bullpen.planner;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.bullpen.plan.table.StreamTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -52,6 +57,44 @@ class PlannerTest {
         Set<List<Object>> separateStates = new HashSet<>();
         queries.forEach(query -> separateStates.addAll(describeState(catalog.buildPlan(List.of(query)))));
         assertThat(describeState(shared)).isNotEmpty().isEqualTo(separateStates);
+    }
+
+    @Test
+    void asOfQueriesShareOneJoinThatStoresOnlyTheirColumns() throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        List<StandingQuery> queries = List.of();
+        for (int index = 0; index < 30; index++) {
+            queries = catalog.createQueries(
+                    """
+                    CREATE QUERY q AS SELECT t.price - %d * p.%s FROM (SELECT * FROM trades WHERE quantity > %1$d) t
+                    ASOF %s JOIN trades p ON t.symbol = p.symbol AND t.trade_time > p.trade_time %s WHERE p.price > %1$d
+                    """.formatted(
+                                    index,
+                                    index % 5 == 0 ? "quantity" : "price",
+                                    index % 2 == 0 ? "LEFT" : "",
+                                    index % 3 == 0 ? "" : "TOLERANCE INTERVAL '%d' SECOND".formatted(index)),
+                    index);
+        }
+
+        assertThat(catalog.buildPlan(queries).nodes())
+                .extracting(PhysicalNode::operator)
+                .filteredOn(PhysicalOperator.Join.class::isInstance)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        PhysicalOperator.Join.class,
+                        join -> assertThat(join.inputColumns().getLast())
+                                .flatExtracting(column -> Expressions.collectColumns(column.expression()))
+                                .extracting(ColumnReference::name)
+                                .containsExactlyInAnyOrder("symbol", "price", "quantity"));
+    }
+
+    @Test
+    void nodeIdsDoNotDependOnTheOrderOfStreams() throws IOException {
+        List<StandingQuery> queries = new TestCatalog("").createQueries(Files.readString(Path.of("src/test/resources/explain/joins.sql")), 0);
+        List<StreamTable> streams = queries.getFirst().plan().getStreams();
+
+        assertThat(Planner.buildPlan(streams.getFirst(), queries).nodes())
+                .containsExactlyInAnyOrderElementsOf(Planner.buildPlan(streams.getLast(), queries).nodes());
     }
 
     @Test

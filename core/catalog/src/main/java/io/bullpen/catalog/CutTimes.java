@@ -28,11 +28,13 @@ public final class CutTimes {
     /**
      * Plans a version that begins with empty state, and switches at a boundary of the windows of both versions.
      * Overlapping windows span every boundary, so a new version that has them starts early enough to fill its first.
+     * So does one whose joins hold rows.
      */
     public static Replacement planReplacement(QueryEntry old, LogicalPlan newPlan, long earliestCutNanos) {
         List<Window> newWindows = listWindows(newPlan);
         boolean overlapping = newWindows.stream().anyMatch(window -> getPeriodNanos(window) < window.sizeNanos());
-        long leadNanos = overlapping ? sumSizes(newWindows) : 0;
+        long leadNanos =
+                (overlapping ? sumSizes(newWindows) : 0) + newPlan.root().getDelayNanos();
         long earliestStartNanos = Math.max(earliestCutNanos, old.getEntryNanos());
         if (earliestStartNanos == Long.MIN_VALUE) {
             return new Replacement(earliestStartNanos, findSwitchNanos(old, newPlan, earliestStartNanos));

@@ -10,6 +10,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.value.ValueText;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -74,6 +75,13 @@ final class QueryReplacement {
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
+        if (!draft.options().discardsState()) {
+            // The versions divide the output by result time, so another delay would omit or repeat left rows.
+            checkUnchanged(
+                    "join delay",
+                    Duration.ofNanos(old.query().plan().root().getDelayNanos()),
+                    Duration.ofNanos(draft.plan().root().getDelayNanos()));
+        }
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(

@@ -66,6 +66,12 @@ final class SimulatedClient {
     private static final List<String> FURTHER_QUERIES = List.of(
             "SELECT name, SUM(twice(amount)) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM small_amounts AS events",
             "SELECT * FROM permanent AS events",
+            "SELECT l.name, l.amount - r.amount AS v FROM events l ASOF JOIN events r ON l.name = r.name AND l.event_time > r.event_time",
+            "SELECT name, window_end, LAST_VALUE(amount) AS v FROM TUMBLE((SELECT l.* FROM events l LEFT JOIN events r ON l.name = r.name AND 10 / r.amount = l.amount + 1"
+                    + " AND r.event_time BETWEEN l.event_time AND l.event_time + INTERVAL '1.5' SECOND WHERE r.name IS NULL),"
+                    + " DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY name, window_start, window_end",
+            "SELECT l.name, l.event_time FROM " + HOP + " l JOIN (SELECT window_end, MAX(amount) AS amount FROM " + HOP
+                    + " GROUP BY window_start, window_end) r USING (amount, window_end)",
             "SELECT name, MEDIAN(amount) OVER w AS m, ARG_MAX(event_time, amount) OVER w AS a, CORR(amount, SECOND(event_time)) OVER w AS c,"
                     + " LAG(NULLIF(amount, 3), 1 + 1) IGNORE NULLS OVER w AS l, RANK() OVER w AS r FROM events WINDOW w AS (PARTITION BY name ORDER BY event_time ROWS 9 PRECEDING) QUALIFY m > 2",
             "SELECT name, window_end, MEDIAN(amount) AS m, ARG_MIN(REGEXP_EXTRACT(name, '[0-9]+'), amount) AS a, REGR_SLOPE(amount, SECOND(event_time)) AS s FROM "

@@ -57,24 +57,28 @@ class HotKeyTest {
             runFeed(hotKey, 5);
             assertThat(listSplitKeys()).startsWith(hotKey);
 
-            long[] before = readComputedRowCounts();
-            runFeed(hotKey, 2);
-            long[] after = readComputedRowCounts();
-            LongSummaryStatistics increase = IntStream.range(0, 8)
-                    .mapToLong(task -> after[task] - before[task])
-                    .summaryStatistics();
-            assertThat(increase.getMax() / increase.getAverage()).isLessThan(1.5);
+            assertTasksAreBalanced(hotKey);
         }
 
         cluster.getProcess("worker-2").kill();
         runFeed("second", 6);
         assertThat(listSplitKeys()).isEmpty();
 
-        simulator.runFor(5000);
-        VerificationReport report = OutputVerifier.verifyRecords(
-                new SimulatedStore(cluster.getLog()), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
-        assertThat(report.differences()).isEmpty();
-        assertThat(report.rowCount()).isGreaterThan(18L * RECORDS_PER_SECOND);
+        assertOutputEqualsReference(18);
+    }
+
+    @Test
+    void splitsTheHotKeyOfAnAsOfJoin() {
+        simulator.awaitResult(cluster.executeStatement("""
+                CREATE QUERY changes AS SELECT l.amount - r.amount AS v
+                FROM events l ASOF JOIN events r ON l.name = r.name AND l.event_time > r.event_time
+                """));
+        simulator.awaitResult(cluster.executeStatement("DROP QUERY averages"));
+        runFeed("first", 5);
+
+        assertThat(listSplitKeys()).startsWith("first");
+        assertTasksAreBalanced("first");
+        assertOutputEqualsReference(5);
     }
 
     @Test
@@ -103,6 +107,24 @@ class HotKeyTest {
         cluster.getProcess("worker-2").delayCommits("bullpen.output", 0);
         runFeed("second", 5);
         assertThat(listSplitKeys()).startsWith("second");
+    }
+
+    private void assertTasksAreBalanced(String hotKey) {
+        long[] before = readComputedRowCounts();
+        runFeed(hotKey, 2);
+        long[] after = readComputedRowCounts();
+        LongSummaryStatistics increase = IntStream.range(0, 8)
+                .mapToLong(task -> after[task] - before[task])
+                .summaryStatistics();
+        assertThat(increase.getMax() / increase.getAverage()).isLessThan(1.5);
+    }
+
+    private void assertOutputEqualsReference(long minComparedSeconds) {
+        simulator.runFor(5000);
+        VerificationReport report = OutputVerifier.verifyRecords(
+                new SimulatedStore(cluster.getLog()), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
+        assertThat(report.differences()).isEmpty();
+        assertThat(report.rowCount()).isGreaterThan(minComparedSeconds * RECORDS_PER_SECOND);
     }
 
     private void runFeed(String hotKey, int durationSeconds) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares a replaced query with the query {@code expected}, which has always had the new definition. */
 class QueryReplacementTest extends ClusterFixture {
     private static final String DOUBLED = TOTALS.replace("COUNT(*)", "SUM(CHAR_LENGTH(name))");
+    private static final String HELD = "SELECT l.name, SECOND(l.event_time) AS total FROM events l ASOF JOIN events r"
+            + " ON l.name = r.name AND l.event_time + INTERVAL '2' SECOND >= r.event_time";
 
     @BeforeEach
     void startCluster() {
@@ -58,6 +60,7 @@ class QueryReplacementTest extends ClusterFixture {
                                 "SELECT LAG(event_time) OVER (PARTITION BY name ORDER BY event_time) AS previous,"),
                         TOTALS),
                 Arguments.of(TOTALS + " WHERE name IN ('k0', 'k1')", TOTALS + " WHERE name = 'k1'"),
+                Arguments.of(HELD, HELD.replace("SECOND(", "-SECOND(")),
                 Arguments.of(daily, daily.replace("COUNT(*)", "-COUNT(*)")));
     }
 
@@ -78,6 +81,7 @@ class QueryReplacementTest extends ClusterFixture {
     static Stream<Arguments> listChangesThatNeedOtherState() {
         return Stream.of(
                 Arguments.of(TOTALS, DOUBLED),
+                Arguments.of(HELD, HELD.replace("SECOND(l", "SECOND(r")),
                 Arguments.of("SELECT name FROM events", TOTALS),
                 Arguments.of(TOTALS + " WHERE name = 'k0'", TOTALS + " WHERE name IN ('k0', 'k1')"),
                 Arguments.of(TOTALS, TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '1' MINUTE")));
@@ -95,6 +99,19 @@ class QueryReplacementTest extends ClusterFixture {
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertContinuesAsExpected();
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void omitsNoRowThatAJoinHolds() {
+        runBothDefinitions(HELD, HELD);
+
+        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY actual AS " + HELD.replace("'2'", "'1'")))
+                .hasMessageContaining("cannot change the join delay");
+        execute("CREATE OR REPLACE QUERY actual WITH ('state' = 'empty') AS " + HELD);
+        runFeed(8000);
+
+        assertOutputEqualsReference();
+        assertThat(readResults("actual")).isEqualTo(readResults("expected"));
     }
 
     static Stream<String> listQueriesWithBoundedHistory() {
@@ -165,7 +182,8 @@ class QueryReplacementTest extends ClusterFixture {
 
     private void runBothDefinitions(String oldSql, String newSql) {
         execute("CREATE QUERY actual AS " + oldSql);
-        execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + newSql);
+        execute("CREATE QUERY expected WITH ('partitioning' = '%s') AS %s"
+                .formatted(newSql.contains("JOIN") ? "key" : "single", newSql));
         runFeed(6000);
     }
 
