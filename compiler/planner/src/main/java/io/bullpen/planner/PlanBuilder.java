@@ -34,7 +34,7 @@ final class PlanBuilder {
             .thenComparingInt(segment -> -segment.input().keys().size());
 
     private final boolean hasOneStream;
-private final WindowPlanner windowPlanner = new WindowPlanner();
+    private final WindowPlanner windowPlanner = new WindowPlanner();
     private final Map<String, SharedOver> oversByStateId = new HashMap<>();
     private final Map<String, PlanNode> wholeKeyNodesByStateId = new HashMap<>();
     private final Map<String, PhysicalOperator.WholeKey> wholeKeysByStateId = new HashMap<>();
@@ -46,10 +46,13 @@ private final WindowPlanner windowPlanner = new WindowPlanner();
 
     private record SharedOver(PlanNode node, Map<String, StartedCall> callsByName) {}
 
-    private PlanBuilder(boolean hasOneStream) { this.hasOneStream = hasOneStream; }
+    private PlanBuilder(boolean hasOneStream) {
+        this.hasOneStream = hasOneStream;
+    }
 
     static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
-        PlanBuilder builder = new PlanBuilder(tables.size() == 1 && queries.stream().allMatch(query -> query.plan().getStreams().size() == 1));
+        PlanBuilder builder = new PlanBuilder(tables.size() == 1
+                && queries.stream().allMatch(query -> query.plan().getStreams().size() == 1));
         tables.forEach(builder::addScan);
         List<Remainder> remainders = queries.stream()
                 .sorted(Comparator.comparingInt(StandingQuery::id))

@@ -1,8 +1,5 @@
 package io.bullpen.planner;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import io.bullpen.plan.table.StreamTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +11,10 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.StreamTable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -90,11 +90,13 @@ class PlannerTest {
 
     @Test
     void nodeIdsDoNotDependOnTheOrderOfStreams() throws IOException {
-        List<StandingQuery> queries = new TestCatalog("").createQueries(Files.readString(Path.of("src/test/resources/explain/joins.sql")), 0);
+        List<StandingQuery> queries =
+                new TestCatalog("").createQueries(Files.readString(Path.of("src/test/resources/explain/joins.sql")), 0);
         List<StreamTable> streams = queries.getFirst().plan().getStreams();
 
         assertThat(Planner.buildPlan(streams.getFirst(), queries).nodes())
-                .containsExactlyInAnyOrderElementsOf(Planner.buildPlan(streams.getLast(), queries).nodes());
+                .containsExactlyInAnyOrderElementsOf(
+                        Planner.buildPlan(streams.getLast(), queries).nodes());
     }
 
     @Test

@@ -73,6 +73,15 @@ class JoinSemanticsTest {
     }
 
     @Test
+    void comparesKeysWhoseCommonTypeOverflows() {
+        ReferenceExecutor executor =
+                createJoin("ASOF LEFT", "t.ts >= q.ts AND CAST(t.price AS DECIMAL(38, 37)) = q.price - 18");
+
+        assertThat(formatRows(executor)).isEqualTo("1 null, 2 20, 3 null, 4 null, 5 null");
+        assertThat(executor.executeRows(ROWS).errors()).isEmpty();
+    }
+
+    @Test
     void ordersEqualTimesOfAUnionByBranch() {
         assertThat(formatRows(createExecutor("SELECT price FROM quotes UNION ALL SELECT price FROM trades")))
                 .isEqualTo("1, 10, 20, 30, 40, 2, 3, 4, 50, 5");

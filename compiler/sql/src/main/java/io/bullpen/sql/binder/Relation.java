@@ -88,13 +88,14 @@ record Relation(
         if (eventTime == null) {
             return "select from a stream, because stored rows have no event time";
         }
+        String column = eventTime instanceof Call call && call.function() == ScalarFunction.GREATEST
+                ? "GREATEST(left event time, right event time)"
+                : "the stream's WATERMARK column";
         return scope.findName(eventTime)
                 .map(name -> "use \"" + name + '"')
                 .orElse(
                         window != null && window.grouped()
                                 ? "select and use window_time"
-                                : eventTime instanceof Call call && call.function() == ScalarFunction.GREATEST
-                                        ? "select and use GREATEST(left event time, right event time)"
-                                        : "select the stream's WATERMARK column and use it");
+                                : "select " + column + " and use it");
     }
 }

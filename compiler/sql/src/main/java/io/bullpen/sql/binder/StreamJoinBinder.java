@@ -183,10 +183,17 @@ final class StreamJoinBinder {
                 || (window != null && window.isWindowColumn(operands.getFirst()))) {
             return false;
         }
-        List<Expression> keys = Coercions.unifyOperands("=", operands);
-        leftKeys.add(keys.getFirst());
-        rightKeys.add(keys.getLast());
+        SqlType type = Coercions.deriveCommonType(operands);
+        leftKeys.add(convertKey(operands.getFirst(), type));
+        rightKeys.add(convertKey(operands.getLast(), type));
         return true;
+    }
+
+    /** A value that does not fit the common {@code type} equals none of the other input, so it becomes NULL. */
+    private static Expression convertKey(Expression key, SqlType type) {
+        return TypeRules.canWiden(key.type(), type)
+                ? Coercions.convertValue(key, type)
+                : new Call(ScalarFunction.TRY_CAST, List.of(key), type);
     }
 
     private JoinRange bindRange() {
