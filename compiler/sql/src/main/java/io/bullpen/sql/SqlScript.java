@@ -5,16 +5,25 @@ import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Lexical operations on a script. They respect quotes and comments, and accept invalid SQL. */
 public final class SqlScript {
+    /** A line with a command for the client, such as {@code \copy}. The groups are its name and its argument. */
+    public static final Pattern META_COMMAND = Pattern.compile("(?m)^[\\h\\uFEFF]*\\\\([\\w?]*)\\h*(.*?);?\\h*$");
+
     private static final int MAX_PARAMETER_NUMBER = 65_535;
 
     private SqlScript() {}
 
     /** Returns the statements of {@code script}, without semicolons, surrounding comments and empty statements. */
     public static List<SqlText> splitStatements(String script) {
+        return splitStatements(script, 0);
+    }
+
+    private static List<SqlText> splitStatements(String script, int offset) {
         List<SqlText> statements = new ArrayList<>();
         Lexer lexer = new Lexer(script, 0);
         Token token = lexer.readToken();
@@ -25,11 +34,32 @@ public final class SqlScript {
                 end = token.end();
             }
             if (end > start) {
-                statements.add(new SqlText(script.substring(start, end), start));
+                statements.add(new SqlText(script.substring(start, end), offset + start));
             }
             token = lexer.readToken();
         }
         return statements;
+    }
+
+    /** Returns the statements of {@code script}, and each {@link #META_COMMAND} between them. */
+    public static List<SqlText> splitCommands(String script) {
+        List<SqlText> commands = new ArrayList<>();
+        int start = 0;
+        for (Matcher command = META_COMMAND.matcher(script); command.find(); ) {
+            String statements = script.substring(start, command.start());
+            if (isComplete(statements)) {
+                commands.addAll(splitStatements(statements, start));
+                commands.add(new SqlText(command.group(), command.start()));
+                start = command.end();
+            }
+        }
+        commands.addAll(splitStatements(script.substring(start), start));
+        return commands;
+    }
+
+    /** Returns the 1-based number of the line that contains {@code index}. */
+    public static long findLineNumber(String script, int index) {
+        return (script.substring(0, index) + " ").lines().count();
     }
 
     /** Returns true unless the last statement of {@code script} lacks its semicolon. */

@@ -11,6 +11,7 @@ import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
 import io.bullpen.cli.node.CoordinatorCommand;
 import io.bullpen.cli.node.WorkerCommand;
+import io.bullpen.cli.project.TestCommand;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.log.LogException;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             SqlCommand.class,
+            TestCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             GraphBenchCommand.class,

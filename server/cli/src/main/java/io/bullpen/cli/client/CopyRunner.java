@@ -1,6 +1,7 @@
 package io.bullpen.cli.client;
 
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.sql.FileCopy;
 import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.io.FileInputStream;
@@ -10,17 +11,12 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Runs everything that uses the COPY protocol: COPY, its client-side form with a file, and SUBSCRIBE. */
 record CopyRunner(PGConnection connection, PrintWriter output) {
-    private static final Pattern FILE_COPY = Pattern.compile(
-            "(?iU)(?<source>\\(.*\\)(?=\\s+to\\s)|.+?)\\s+(?<direction>from|to)\\s+(?:'(?<quoted>(?:[^']|'')*)'|(?<plain>\\S+))(?<options>.*)");
-
     static boolean isSubscribe(String sql) {
         return new Lexer(sql, 0).readToken().matches("subscribe");
     }
@@ -43,24 +39,16 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
     }
 
     void runFileCopy(String argument) throws SQLException, IOException {
-        Matcher parts = FILE_COPY.matcher(argument);
-        if (!parts.matches()) {
-            throw new CommandException("\\copy needs FROM or TO and a file. " + ScriptRunner.HELP);
-        }
-        String file = parts.group("quoted") == null
-                ? parts.group("plain")
-                : parts.group("quoted").replace("''", "'");
-        boolean loads = parts.group("direction").equalsIgnoreCase("from");
-        String sql = String.join(
-                " ", "COPY", parts.group("source"), loads ? "FROM STDIN" : "TO STDOUT", parts.group("options"));
-        if (file.equalsIgnoreCase(loads ? "stdin" : "stdout")) {
-            tryRunStatement(sql);
-        } else if (loads) {
-            try (InputStream input = new FileInputStream(file)) {
-                output.println("COPY " + connection.getCopyAPI().copyIn(sql, input));
+        FileCopy copy = FileCopy.tryParse(argument)
+                .orElseThrow(() -> new CommandException("\\copy needs FROM or TO and a file. " + ScriptRunner.HELP));
+        if (copy.file().equalsIgnoreCase(copy.loadsRows() ? "stdin" : "stdout")) {
+            tryRunStatement(copy.sql());
+        } else if (copy.loadsRows()) {
+            try (InputStream input = new FileInputStream(copy.file())) {
+                output.println("COPY " + connection.getCopyAPI().copyIn(copy.sql(), input));
             }
         } else {
-            saveRows(connection.getCopyAPI().copyOut(sql), file);
+            saveRows(connection.getCopyAPI().copyOut(copy.sql()), copy.file());
         }
     }
 

@@ -24,7 +24,6 @@ final class ScriptRunner {
             "Commands: \\copy table FROM 'file' CSV HEADER, \\copy (query) TO 'file' CSV, \\d [name], \\q";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptRunner.class);
-    private static final Pattern META_COMMAND = Pattern.compile("(?m)^[\\h\\uFEFF]*\\\\([\\w?]*)(.*)$");
     private static final Pattern CREATE_QUERY = Pattern.compile("(?i)create\\s+query\\b");
     private static final int MAX_BATCH_LENGTH = 1 << 19;
     private static final int EXCERPT_RADIUS = 60;
@@ -40,7 +39,7 @@ final class ScriptRunner {
     }
 
     static boolean isMetaCommand(String input) {
-        return META_COMMAND.matcher(input).lookingAt();
+        return SqlScript.META_COMMAND.matcher(input).lookingAt();
     }
 
     boolean isOpen() throws SQLException {
@@ -57,7 +56,7 @@ final class ScriptRunner {
     }
 
     void runScript(String script) throws SQLException {
-        for (SqlText unit : splitUnits(script)) {
+        for (SqlText unit : batchStatements(script)) {
             if (!isOpen()) {
                 return;
             }
@@ -71,42 +70,27 @@ final class ScriptRunner {
         }
     }
 
-    private static List<SqlText> splitUnits(String script) {
-        List<SqlText> units = new ArrayList<>();
-        int start = 0;
-        for (Matcher command = META_COMMAND.matcher(script); command.find(); ) {
-            if (SqlScript.isComplete(script.substring(start, command.start()))) {
-                units.addAll(batchStatements(script, start, command.start()));
-                units.add(new SqlText(command.group(), command.start()));
-                start = command.end();
-            }
-        }
-        units.addAll(batchStatements(script, start, script.length()));
-        return units;
-    }
-
     /** Joins consecutive CREATE QUERY statements, so that the coordinator can record them as one change. */
-    private static List<SqlText> batchStatements(String script, int start, int end) {
+    private static List<SqlText> batchStatements(String script) {
         List<SqlText> batches = new ArrayList<>();
-        for (SqlText statement : SqlScript.splitStatements(script.substring(start, end))) {
+        for (SqlText statement : SqlScript.splitCommands(script)) {
             boolean extendsBatch = !batches.isEmpty()
                     && batches.getLast().text().length() < MAX_BATCH_LENGTH
                     && CREATE_QUERY.matcher(batches.getLast().text()).lookingAt()
                     && CREATE_QUERY.matcher(statement.text()).lookingAt();
-            int batchStart = extendsBatch ? batches.removeLast().offset() : start + statement.offset();
+            int batchStart = extendsBatch ? batches.removeLast().offset() : statement.offset();
             batches.add(new SqlText(
                     script.substring(
-                            batchStart,
-                            start + statement.offset() + statement.text().length()),
+                            batchStart, statement.offset() + statement.text().length()),
                     batchStart));
         }
         return batches;
     }
 
     private void runUnit(String text) throws SQLException, IOException {
-        Matcher command = META_COMMAND.matcher(text);
+        Matcher command = SqlScript.META_COMMAND.matcher(text);
         if (command.matches()) {
-            runMetaCommand(command.group(1), command.group(2).strip().replaceFirst(";$", ""));
+            runMetaCommand(command.group(1), command.group(2));
         } else if (!copyRunner.tryRunStatement(text)) {
             runStatements(text);
         }
@@ -158,12 +142,7 @@ final class ScriptRunner {
                 .lines()
                 .findFirst()
                 .orElse("");
-        String label = "LINE %d: "
-                .formatted(1
-                        + script.chars()
-                                .limit(index)
-                                .filter(character -> character == '\n')
-                                .count());
+        String label = "LINE %d: ".formatted(SqlScript.findLineNumber(script, index));
         return String.join(
                 "\n",
                 message,

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Prints a result as aligned columns. NULL is blank. */
-final class TablePrinter {
+public final class TablePrinter {
     private TablePrinter() {}
 
     static void printRows(ResultSet result, PrintWriter output) throws SQLException {
@@ -19,16 +19,21 @@ final class TablePrinter {
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
             names.add(result.getMetaData().getColumnLabel(column));
         }
-        int[] widths = names.stream().mapToInt(String::length).toArray();
         List<List<String>> rows = new ArrayList<>();
         while (result.next()) {
             List<String> row = new ArrayList<>();
-            for (int index = 0; index < widths.length; index++) {
-                row.add(Objects.requireNonNullElse(result.getString(index + 1), ""));
-                widths[index] = Math.max(widths[index], row.getLast().length());
+            for (int column = 1; column <= names.size(); column++) {
+                row.add(Objects.requireNonNullElse(result.getString(column), ""));
             }
             rows.add(row);
         }
+        printRows(names, rows, output);
+    }
+
+    public static void printRows(List<String> names, List<List<String>> rows, PrintWriter output) {
+        int[] widths = names.stream().mapToInt(String::length).toArray();
+        rows.forEach(row -> Arrays.setAll(
+                widths, index -> Math.max(widths[index], row.get(index).length())));
         output.println(formatRow(names, widths));
         output.println(Arrays.stream(widths).mapToObj("-"::repeat).collect(Collectors.joining("-+-")));
         rows.forEach(row -> output.println(formatRow(row, widths)));

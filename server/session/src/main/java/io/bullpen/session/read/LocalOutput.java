@@ -50,7 +50,7 @@ final class LocalOutput {
     }
 
     /** Reads one record in the layout of {@link io.bullpen.data.EncodedRecords}. */
-    private static ByteSlice readValue(ByteReader records) {
+    static ByteSlice readValue(ByteReader records) {
         ByteReader body = new ByteReader(records.readBytes(records.readInt()));
         body.readBytes(Math.max(0, body.readVarintAsInt()));
         return body.readSlice();

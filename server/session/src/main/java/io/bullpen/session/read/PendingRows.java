@@ -35,6 +35,20 @@ final class PendingRows implements TaskGraph.SourceRows {
         return chunks.getLast();
     }
 
+    /** Adds the rows of one record that are not before {@code startNanos}, and returns their highest time. */
+    long addRecord(RowChunk staged, int rowCount, long sequence, int valueLength, long startNanos) {
+        long maxTimeNanos = Long.MIN_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            RowChunk chunk = openChunk();
+            long timeNanos = chunk.copyRow(staged, row);
+            if (timeNanos >= startNanos) {
+                chunk.acceptRow(timeNanos, sequence + row, Math.max(valueLength / rowCount, Long.BYTES * batch.length));
+            }
+            maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+        }
+        return maxTimeNanos;
+    }
+
     long getByteCount() {
         return chunks.stream().mapToLong(RowChunk::getByteCount).sum();
     }

@@ -99,15 +99,13 @@ final class PreviewSource implements AutoCloseable {
             addRecord(partition, record);
             return;
         }
-        for (int row = 0; kind == RecordClassifier.Kind.ROW && row < classifier.getRowCount(); row++) {
-            RowChunk chunk = rows.openChunk();
-            long timeNanos = chunk.copyRow(stagedChunk, row);
-            if (timeNanos >= startNanos) {
-                chunk.acceptRow(
-                        timeNanos,
-                        sequences.toSequence(partition, record.getOffset()) + row,
-                        Math.max(record.getValueLength() / classifier.getRowCount(), Long.BYTES * columns.length));
-            }
+        if (kind == RecordClassifier.Kind.ROW) {
+            long timeNanos = rows.addRecord(
+                    stagedChunk,
+                    classifier.getRowCount(),
+                    sequences.toSequence(partition, record.getOffset()),
+                    record.getValueLength(),
+                    startNanos);
             maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
         }
     }

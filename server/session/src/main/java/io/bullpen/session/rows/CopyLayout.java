@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which field of a {@code COPY} record holds each column.
  *
- * @param fieldIndexes by the index in {@code columns}
+ * @param fieldIndexes by the index in {@code columns}; -1 for a column without a field
  */
 record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCount) {
     private static final List<String> COMMON_DELIMITERS = List.of(";", "\t", "|", ",");
@@ -29,18 +29,26 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
                 columns, IntStream.range(0, columns.size()).boxed().toList(), columns.size());
     }
 
-    /** Matches by name if the header names every column, and else by position unless a name contradicts that. */
-    static CopyLayout ofHeader(List<Column> columns, List<@Nullable String> header, Consumer<String> notices) {
+    /** Matches by name only. {@code unknownFields} receives each name that is not a column's. */
+    static CopyLayout ofNames(List<Column> columns, List<@Nullable String> header, Consumer<String> unknownFields) {
         List<String> names = normalizeNames(header);
         List<Integer> indexes =
                 columns.stream().map(column -> findField(names, column)).toList();
+        IntStream.range(0, names.size())
+                .filter(index -> !indexes.contains(index) && !names.get(index).isEmpty())
+                .forEach(index -> unknownFields.accept(String.valueOf(header.get(index))));
+        return new CopyLayout(columns, indexes, countFields(header));
+    }
+
+    /** Matches by name if the header names every column, and else by position unless a name contradicts that. */
+    static CopyLayout ofHeader(List<Column> columns, List<@Nullable String> header, Consumer<String> notices) {
+        List<String> unknownFields = new ArrayList<>();
+        CopyLayout named = ofNames(columns, header, unknownFields::add);
+        List<Integer> indexes = named.fieldIndexes();
         if (!indexes.contains(-1) && Set.copyOf(indexes).size() == indexes.size()) {
-            IntStream.range(0, names.size())
-                    .filter(index ->
-                            !indexes.contains(index) && !names.get(index).isEmpty())
-                    .forEach(index -> notices.accept(
-                            "ignoring field \"%s\", which is not a column".formatted(header.get(index))));
-            return new CopyLayout(columns, indexes, countFields(header));
+            unknownFields.forEach(
+                    field -> notices.accept("ignoring field \"%s\", which is not a column".formatted(field)));
+            return named;
         }
         CopyLayout layout = ofPositions(columns);
         layout.checkFieldCount(header);
@@ -71,6 +79,11 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
 
     /** Returns the boxed value of each column. */
     List<@Nullable Object> parseRecord(List<@Nullable String> fields) {
+        return parseFields(selectFields(fields), columns);
+    }
+
+    /** Returns the text of each column. */
+    List<@Nullable String> selectFields(List<@Nullable String> fields) {
         checkFieldCount(fields);
         if (columns.size() > 1
                 && columns.stream().allMatch(column -> fields.stream().anyMatch(column.name()::equalsIgnoreCase))) {
@@ -78,9 +91,15 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
                     SqlState.BAD_COPY_FILE_FORMAT,
                     "the line holds the column names; keep them only as the first line, and use the option HEADER");
         }
+        List<@Nullable String> selected = new ArrayList<>();
+        fieldIndexes.forEach(index -> selected.add(index < 0 ? null : fields.get(index)));
+        return selected;
+    }
+
+    static List<@Nullable Object> parseFields(List<@Nullable String> fields, List<Column> columns) {
         List<@Nullable Object> values = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            values.add(parseField(fields.get(fieldIndexes.get(index)), columns.get(index)));
+            values.add(parseField(fields.get(index), columns.get(index)));
         }
         return values;
     }
@@ -111,7 +130,7 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
                         .formatted(fieldCount, fields.size(), ColumnLists.formatNames(columns), correction));
     }
 
-    private static @Nullable Object parseField(@Nullable String field, Column column) {
+    static @Nullable Object parseField(@Nullable String field, Column column) {
         if (field == null || (field.isBlank() && column.type().kind() != TypeKind.VARCHAR)) {
             return null;
         }

@@ -1,0 +1,2 @@
+/** SQL files that declare tables, rows, views, functions and queries. */
+package io.bullpen.session.project;
