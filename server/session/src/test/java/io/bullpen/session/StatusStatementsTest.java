@@ -66,7 +66,7 @@ class StatusStatementsTest extends SessionFixture {
     @Test
     void listsWorkersAndTaskMetrics() throws Exception {
         reportStalledTask();
-        assertThat(queryRows("SHOW WORKERS")).containsExactly("w1|host:1|active|1|1|20|active|0");
+        assertThat(queryRows("SHOW WORKERS")).containsExactly("w1|host:1|active|1|1|20|active|0|f");
         assertThat(queryRows("SHOW TASKS", "worker", "late_records", "steps", "checkpoint_bytes"))
                 .containsExactly("w1|3|0|NULL");
         assertThat(queryRows("EXPLAIN ANALYZE QUERY q"))
@@ -115,6 +115,6 @@ class StatusStatementsTest extends SessionFixture {
                 QueryDiagnostics.EMPTY,
                 null);
         control.status = new ClusterStatus(List.of(
-                new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, 20, List.of(task))));
+                new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))));
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.benchmark;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -71,8 +73,7 @@ final class BenchmarkRun {
 
     /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
     Measurements runPaced() throws SQLException, IOException, InterruptedException {
-        Duration creationTime = createQueries();
-        Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
+        Duration creationTime = createQueries(); awaitWarmWorkers(); Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
                 .filter(query -> query.endNanos() == QueryEntry.NO_END)
                 .toList();
         try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
@@ -187,6 +188,15 @@ final class BenchmarkRun {
         long startNanos = System.nanoTime();
         cluster.executeStatements(settings.workload().queryStatements());
         return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    private void awaitWarmWorkers() throws SQLException, InterruptedException {
+        Set<Boolean> warming = new HashSet<>();
+        do {
+            Thread.sleep(SAMPLE_INTERVAL);
+            warming.clear();
+            cluster.visitRows("SHOW WORKERS", row -> warming.add(row.getBoolean("warming"))); cluster.visitRows("SHOW QUERIES", row -> warming.add(row.getString("state").equals("starting")));
+        } while (warming.contains(true));
     }
 
     private Measurements finishRun(Generator generator, Duration creationTime, Predicate<Sample> isMeasured)

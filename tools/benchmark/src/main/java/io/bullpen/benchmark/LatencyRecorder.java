@@ -25,13 +25,14 @@ final class LatencyRecorder {
     private final Histogram recentLatency = new Histogram(SIGNIFICANT_DIGITS);
 
     private final List<Long> maxMillisBySecond = new ArrayList<>();
-    private final SortedMap<Long, Histogram> latenciesByMinute = new TreeMap<>();
+    private final List<Long> gapMillisBySecond = new ArrayList<>(); private final SortedMap<Long, Histogram> latenciesByMinute = new TreeMap<>();
     private long lastArrivalNanos = Long.MAX_VALUE;
-    private long longestGapNanos;
+    
 
     /**
      * {@code visible} counts from the event time, and the others from the scheduled send time.
      *
+     * @param gapMillisBySecond the longest time without a row that ended in each second after {@code start}
      * @param maxMillisBySecond by the second of arrival after {@code start}; 0 if no row arrived
      * @param p99MillisByMinute by the minute of the send time after {@code start}, for the minutes that have rows
      * @param p99MillisOfAlternateMinutes of all rows of the first, third and later such minutes, then of the others
@@ -42,7 +43,7 @@ final class LatencyRecorder {
             Histogram worstQuery,
             Histogram visible,
             int queryCount,
-            long longestGapMillis,
+            List<Long> gapMillisBySecond,
             Instant start,
             List<Long> maxMillisBySecond,
             List<Long> p99MillisByMinute,
@@ -77,12 +78,11 @@ final class LatencyRecorder {
     }
 
     private void recordArrival(long arrivalNanos, long latencyMillis) {
-        longestGapNanos = Math.max(longestGapNanos, arrivalNanos - lastArrivalNanos);
+        long gapMillis = roundUpToMillis(Math.max(0, arrivalNanos - lastArrivalNanos));
         lastArrivalNanos = arrivalNanos;
         int second = (int) (roundUpToMillis(arrivalNanos - warmUpEndNanos) / 1000);
         while (maxMillisBySecond.size() <= second) {
-            maxMillisBySecond.add(0L);
-        }
+            maxMillisBySecond.add(0L); gapMillisBySecond.add(0L); } gapMillisBySecond.set(second, Math.max(gapMillisBySecond.get(second), gapMillis));
         maxMillisBySecond.set(second, Math.max(maxMillisBySecond.get(second), latencyMillis));
     }
 
@@ -107,7 +107,7 @@ final class LatencyRecorder {
                         worst.getValue().copy(),
                         visibleLatency.copy(),
                         commitLatencies.size(),
-                        roundUpToMillis(longestGapNanos),
+                        List.copyOf(gapMillisBySecond),
                         Instant.EPOCH.plusNanos(warmUpEndNanos),
                         List.copyOf(maxMillisBySecond),
                         computeP99Millis(minute -> minute),

@@ -21,27 +21,12 @@ import java.util.function.Function;
 /** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used few. */
 public final class PlanCache {
     private static final int CAPACITY = 16;
-    private static final long LATEST_NANOS = Long.MAX_VALUE - 1;
+    
 
     private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
     private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
 
     private record PlanInputs(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {}
-
-    /**
-     * Builds and discards the current graph of each dataflow. That takes a new process about a second, mostly to load and
-     * generate classes, for which the other workers would otherwise wait when it receives its first task.
-     */
-    public void warmUp(Catalog catalog) {
-        for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
-            var _ = OperatorGraph.create(
-                    getPlan(catalog, dataflow, queries, LATEST_NANOS),
-                    getReferenceRows(catalog, queries, LATEST_NANOS),
-                    /* taskIndex= */ 0,
-                    /* taskCount= */ 1);
-        }
-    }
 
     public synchronized PhysicalPlan getPlan(
             Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries, long timeNanos) {

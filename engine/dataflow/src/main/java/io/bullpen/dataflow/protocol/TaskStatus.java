@@ -28,6 +28,10 @@ public record TaskStatus(
         @Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics,
         @Nullable StandbyStatus standby) {
+    public long countUnreadRecords() {
+        return partitions.stream().mapToLong(partition -> partition.endOffset() - partition.nextOffset()).sum();
+    }
+
 
     /**
      * The progress of one source partition.

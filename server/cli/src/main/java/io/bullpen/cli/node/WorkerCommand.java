@@ -1,5 +1,6 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.cluster.worker.WarmUpSettings;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -60,7 +61,11 @@ public final class WorkerCommand implements Callable<Integer> {
                     "The commit latency to stay within. A longer one needs fewer commits, which saves the brokers' CPU.")
     private Duration latencyTarget = Duration.ZERO;
 
-    @Override
+    @Option(names = "--warm-up-limit", paramLabel = "DURATION", defaultValue = "20s",
+ description = "The longest time for which a plan runs on synthetic rows while few records arrive; 0s disables that.")
+ private Duration warmUpLimit = Duration.ZERO;
+
+ @Override
     public Integer call() throws IOException, InterruptedException {
         if (threadCount < 1) {
             throw new CommandException("--threads is %d; use at least 1".formatted(threadCount));
@@ -80,7 +85,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
-        Worker worker = new Worker(id, environment, taskThreads, settings);
+        Worker worker = new Worker(id, environment, taskThreads, settings, new WarmUpSettings(new ThreadScheduler("warm-up"), warmUpLimit.toMillis()));
         HeapMonitor.addListener(liveBytes ->
                 worker.getMemoryAccount().reconcileWithHeap(heapBytes * MAX_LIVE_PERCENT / 100 - liveBytes));
         worker.start();

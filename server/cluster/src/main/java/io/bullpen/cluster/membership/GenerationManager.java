@@ -251,9 +251,8 @@ public final class GenerationManager {
                 LOGGER.info("Activating standby {} of dataflow {}", standby.number(), dataflow.id());
                 return List.of(new DataflowChange.CompleteTakeover(prepared.recovery()).forDataflow(dataflow.id()));
             }
-            return viable && term.getElapsedMillis() < preparedMillis + TAKEOVER_TIMEOUT_MILLIS
-                    ? List.of()
-                    : proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
+            // The restart waits until a failure is attributed, or it could be given the failed worker.
+ return policy.inspectGeneration(dataflow, standby).isPresent() || term.getElapsedMillis() >= preparedMillis + TAKEOVER_TIMEOUT_MILLIS ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED) : List.of();
         }
 
         /** During a backoff the generation has no tasks, so the failed writers are fenced and statements need no hold. */

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
@@ -168,8 +169,7 @@ final class StandbyPolicy {
 
     private static boolean hasBacklog(DataflowEntry dataflow, ClusterStatus status) {
         return status.listTasks(dataflow).stream()
-                        .flatMap(task -> task.partitions().stream())
-                        .mapToLong(partition -> partition.endOffset() - partition.nextOffset())
+                        .mapToLong(TaskStatus::countUnreadRecords)
                         .sum()
                 > MAX_BACKLOG_RECORDS;
     }

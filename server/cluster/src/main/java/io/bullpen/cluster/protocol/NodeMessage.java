@@ -22,6 +22,7 @@ public sealed interface NodeMessage {
      * @param throttled true if the log answers, but a quota delays the fetches of the catalog
      * @param silentPeer true if the heartbeats of another worker have stopped arriving
      * @param draining true if the worker wants to exit once it has no task
+     * @param warming true until the worker has run the current plans on synthetic rows
      * @param failures the generations in which a task of this worker has failed
      */
     record Heartbeat(
@@ -30,7 +31,7 @@ public sealed interface NodeMessage {
             boolean connectedToLog,
             boolean throttled,
             boolean silentPeer,
-            boolean draining,
+            boolean draining, boolean warming,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)
             implements NodeMessage {}

@@ -52,7 +52,7 @@ public final class Worker implements AutoCloseable {
     private final HoldExpiry holdExpiry;
     private final PeerMonitor peers;
     private final MemoryAccount memory;
-    private final TaskHost host;
+    private final TaskHost host; private final WarmUpQueue warmUps;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
@@ -65,7 +65,7 @@ public final class Worker implements AutoCloseable {
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
 
     public Worker(
-            String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings) {
+            String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings, WarmUpSettings warmUpSettings) {
         long incarnation = environment.scheduler().getEpochMillis();
         identity = new NodeMessage.WorkerIdentity(
                 id, incarnation, environment.transport().getAddress(), taskThreads.size());
@@ -76,7 +76,7 @@ public final class Worker implements AutoCloseable {
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
-        host = new Host(settings);
+        host = new Host(settings); warmUps = new WarmUpQueue(warmUpSettings, host, this::listStatuses);
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -88,10 +88,6 @@ public final class Worker implements AutoCloseable {
         scope.execute(() -> {
             scope.addCloseAction(() -> tasks.values().forEach(Task::stop));
             catalogLog.start();
-            scope.whenDone(
-                    catalogLog.readToEnd().thenAcceptAsync(host.getPlanCache()::warmUp, taskThreads.getFirst()),
-                    _ -> {},
-                    failure -> LOGGER.debug("Skipped the warm-up", failure));
             scheduleHeartbeat();
         });
     }
@@ -130,7 +126,7 @@ public final class Worker implements AutoCloseable {
                         && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
             holdExpiry.watchVersion(catalog.version());
         }
-        watchReplicatedCopies(catalog);
+        watchReplicatedCopies(catalog); warmUps.onCatalog(catalog);
         List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
         deferredHolds.clear();
         holds.forEach(this::onHoldRequest);
@@ -259,14 +255,15 @@ public final class Worker implements AutoCloseable {
         });
     }
 
-    private void sendHeartbeat() {
+    private List<TaskStatus> listStatuses() {
+return tasks.values().stream().map(Task::getStatus).filter(Objects::nonNull).toList();
+}
+
+private void sendHeartbeat() {
         Catalog catalog = catalogLog.getCatalog();
         LeaderEntry leader = catalog.leader();
         if (leader != null) {
-            List<TaskStatus> statuses = tasks.values().stream()
-                    .map(Task::getStatus)
-                    .filter(Objects::nonNull)
-                    .toList();
+            
             environment.sendMessage(
                     leader.address(),
                     new NodeMessage.Heartbeat(
@@ -275,8 +272,7 @@ public final class Worker implements AutoCloseable {
                             catalogLog.isConnected(),
                             catalogLog.isThrottled(),
                             peers.hasSilentPeer(heartbeatIntervalMillis),
-                            draining,
-                            statuses,
+                            draining, warmUps.isWarming(), listStatuses(),
                             List.copyOf(failures.values())));
         }
     }

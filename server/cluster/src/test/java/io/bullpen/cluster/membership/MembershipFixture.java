@@ -33,7 +33,7 @@ abstract class MembershipFixture {
                 true,
                 false,
                 false,
-                draining,
+                draining, false,
                 List.of(),
                 failures);
     }

@@ -37,7 +37,7 @@ class NodeCodecFuzzTest {
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),
                         9,
                         true,
-                        false,
+                        false, false,
                         false,
                         false,
                         List.of(),

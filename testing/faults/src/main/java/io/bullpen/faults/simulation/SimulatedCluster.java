@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.cluster.worker.WarmUpSettings;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -94,8 +95,7 @@ public final class SimulatedCluster {
                 environment,
                 Stream.generate(getProcess(name)::createThread)
                         .limit(threadCount)
-                        .toList(),
-                settings);
+                        .toList(), settings, new WarmUpSettings(getProcess(name).createThread(), /* limitMillis= */ 0));
         workers.put(name, worker);
         worker.start();
     }

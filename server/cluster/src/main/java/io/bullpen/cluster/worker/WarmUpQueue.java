@@ -1,0 +1,95 @@
+package io.bullpen.cluster.worker;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.dataflow.host.PlanWarmer;
+import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Scheduler;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+/**
+ * Warms the plan of each primary dataflow once, and again whenever its queries have doubled. Real records warm a plan
+ * better and need the CPU, so it stops when this worker's tasks have enough of them.
+ */
+final class WarmUpQueue {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpQueue.class);
+    /** Lets new tasks report a backlog first. */
+    private static final int START_DELAY_MILLIS = 1500;
+
+    private static final long SUFFICIENT_RECORD_COUNT = 200_000;
+
+    private final WarmUpSettings settings;
+    private final TaskHost host;
+    private final Supplier<List<TaskStatus>> tasks;
+    private final Map<Integer, Integer> queryCountsByDataflow = new HashMap<>();
+    private final AtomicInteger pendingCount = new AtomicInteger();
+    private boolean awaitsGeneration;
+
+    /** Any thread may call {@code tasks}. */
+    WarmUpQueue(WarmUpSettings settings, TaskHost host, Supplier<List<TaskStatus>> tasks) {
+        this.settings = settings;
+        this.host = host;
+        this.tasks = tasks;
+    }
+
+    void onCatalog(Catalog catalog) {
+        queryCountsByDataflow.keySet().retainAll(catalog.dataflows().keySet());
+        awaitsGeneration = false;
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            int queryCount = catalog.listQueries(dataflow.id()).size();
+            if (settings.limitMillis() <= 0
+                    || !dataflow.primary()
+                    || queryCount < Math.max(1, 2 * queryCountsByDataflow.getOrDefault(dataflow.id(), 0))) {
+                continue;
+            }
+            if (dataflow.generation() == null) {
+                // More of its queries are being created.
+                awaitsGeneration = true;
+            } else {
+                queryCountsByDataflow.put(dataflow.id(), queryCount);
+                pendingCount.incrementAndGet();
+                settings.thread().schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow));
+            }
+        }
+    }
+
+    boolean isWarming() {
+        return awaitsGeneration || pendingCount.get() > 0;
+    }
+
+    private void warmPlan(Catalog catalog, DataflowEntry dataflow) {
+        Scheduler clock = settings.thread();
+        long startMillis = clock.getElapsedMillis();
+        try (PageStore pages = host.openPageStore()) {
+            MemoryAccount.Reservation memory = pages.getReservation();
+            BooleanSupplier isUseful = () -> clock.getElapsedMillis() - startMillis < settings.limitMillis()
+                    && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT
+                    && memory.getFreeBytes() > memory.getLimitBytes() / 2;
+            if (isUseful.getAsBoolean()) {
+                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages).runSteps(clock.getEpochNanos(), isUseful);
+                LOGGER.info("Warmed dataflow {} with {} result rows in {} ms", dataflow.id(), rowCount, clock.getElapsedMillis() - startMillis);
+            }
+        } catch (RuntimeException failure) {
+            LOGGER.warn("Stopped warming dataflow {}", dataflow.id(), failure);
+        }
+        pendingCount.decrementAndGet();
+    }
+
+    /** Counts the records that the local tasks of {@code dataflow} have accepted or have yet to read. */
+    private long countRecords(DataflowEntry dataflow) {
+        return tasks.get().stream()
+                .filter(task -> task.dataflowId() == dataflow.id())
+                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) + task.countUnreadRecords())
+                .sum();
+    }
+}
