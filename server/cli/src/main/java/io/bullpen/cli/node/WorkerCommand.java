@@ -1,6 +1,5 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cluster.worker.WarmUpSettings;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -73,9 +72,6 @@ public final class WorkerCommand implements Callable<Integer> {
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(node.getPort());
         NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials);
-        List<ThreadScheduler> taskThreads = IntStream.range(0, threadCount)
-                .mapToObj(index -> new ThreadScheduler("task-" + index))
-                .toList();
         long heapBytes = Runtime.getRuntime().maxMemory();
         long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
         TaskSettings settings = TaskSettings.forHeap(
@@ -85,7 +81,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
-        Worker worker = new Worker(id, environment, taskThreads, settings, new WarmUpSettings(new ThreadScheduler("warm-up"), warmUpLimit.toMillis()));
+        Worker worker = new Worker(id, environment, threadCount, ThreadScheduler::new, settings, warmUpLimit.toMillis());
         HeapMonitor.addListener(liveBytes ->
                 worker.getMemoryAccount().reconcileWithHeap(heapBytes * MAX_LIVE_PERCENT / 100 - liveBytes));
         worker.start();

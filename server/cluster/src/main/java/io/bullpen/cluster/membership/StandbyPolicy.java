@@ -122,7 +122,7 @@ final class StandbyPolicy {
             }
         }
         if (moving
-                && (allocator.getTaskCount() == 0
+                && (allocator.getTaskCount() == 0 || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
                         || dataflow.isSideOutputPass()
                         || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
             return Optional.of(new DataflowChange.ProposeGeneration());

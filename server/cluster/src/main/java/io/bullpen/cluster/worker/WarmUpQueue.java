@@ -28,7 +28,7 @@ final class WarmUpQueue {
 
     private static final long SUFFICIENT_RECORD_COUNT = 200_000;
 
-    private final WarmUpSettings settings;
+    private final Scheduler thread; private final long limitMillis;
     private final TaskHost host;
     private final Supplier<List<TaskStatus>> tasks;
     private final Map<Integer, Integer> queryCountsByDataflow = new HashMap<>();
@@ -36,8 +36,8 @@ final class WarmUpQueue {
     private boolean awaitsGeneration;
 
     /** Any thread may call {@code tasks}. */
-    WarmUpQueue(WarmUpSettings settings, TaskHost host, Supplier<List<TaskStatus>> tasks) {
-        this.settings = settings;
+    WarmUpQueue(Scheduler thread, long limitMillis, TaskHost host, Supplier<List<TaskStatus>> tasks) {
+        this.thread = thread; this.limitMillis = limitMillis;
         this.host = host;
         this.tasks = tasks;
     }
@@ -47,7 +47,7 @@ final class WarmUpQueue {
         awaitsGeneration = false;
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             int queryCount = catalog.listQueries(dataflow.id()).size();
-            if (settings.limitMillis() <= 0
+            if (limitMillis <= 0
                     || !dataflow.primary()
                     || queryCount < Math.max(1, 2 * queryCountsByDataflow.getOrDefault(dataflow.id(), 0))) {
                 continue;
@@ -58,7 +58,7 @@ final class WarmUpQueue {
             } else {
                 queryCountsByDataflow.put(dataflow.id(), queryCount);
                 pendingCount.incrementAndGet();
-                settings.thread().schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow));
+                thread.schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow));
             }
         }
     }
@@ -68,16 +68,16 @@ final class WarmUpQueue {
     }
 
     private void warmPlan(Catalog catalog, DataflowEntry dataflow) {
-        Scheduler clock = settings.thread();
-        long startMillis = clock.getElapsedMillis();
+        
+        long startMillis = thread.getElapsedMillis();
         try (PageStore pages = host.openPageStore()) {
             MemoryAccount.Reservation memory = pages.getReservation();
-            BooleanSupplier isUseful = () -> clock.getElapsedMillis() - startMillis < settings.limitMillis()
+            BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis
                     && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT
                     && memory.getFreeBytes() > memory.getLimitBytes() / 2;
             if (isUseful.getAsBoolean()) {
-                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages).runSteps(clock.getEpochNanos(), isUseful);
-                LOGGER.info("Warmed dataflow {} with {} result rows in {} ms", dataflow.id(), rowCount, clock.getElapsedMillis() - startMillis);
+                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages).runSteps(thread.getEpochNanos(), isUseful);
+                LOGGER.info("Warmed dataflow {} with {} result rows in {} ms", dataflow.id(), rowCount, thread.getElapsedMillis() - startMillis);
             }
         } catch (RuntimeException failure) {
             LOGGER.warn("Stopped warming dataflow {}", dataflow.id(), failure);

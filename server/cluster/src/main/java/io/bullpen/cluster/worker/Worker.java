@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.function.Function;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -46,7 +47,7 @@ public final class Worker implements AutoCloseable {
 
     private final NodeMessage.WorkerIdentity identity;
     private final NodeEnvironment environment;
-    private final List<PriorityScheduler> taskThreads;
+    private final TaskThreads taskThreads;
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final HoldExpiry holdExpiry;
@@ -64,19 +65,25 @@ public final class Worker implements AutoCloseable {
     private boolean draining;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
 
+    /**
+     * Creates a worker with {@code threadCount} slots for tasks.
+     *
+     * @param threadFactory takes the name of a thread
+     * @param warmUpLimitMillis the longest time for which a plan runs on synthetic rows; 0 disables that
+     */
     public Worker(
-            String id, NodeEnvironment environment, List<? extends Scheduler> taskThreads, TaskSettings settings, WarmUpSettings warmUpSettings) {
+            String id, NodeEnvironment environment, int threadCount, Function<String, Scheduler> threadFactory, TaskSettings settings, long warmUpLimitMillis) {
         long incarnation = environment.scheduler().getEpochMillis();
         identity = new NodeMessage.WorkerIdentity(
-                id, incarnation, environment.transport().getAddress(), taskThreads.size());
+                id, incarnation, environment.transport().getAddress(), threadCount);
         this.environment = environment;
-        this.taskThreads = taskThreads.stream().map(PriorityScheduler::new).toList();
+        taskThreads = new TaskThreads(threadCount, threadFactory);
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
-        memory = new MemoryAccount(settings.maxMemoryBytes(), taskThreads.size());
-        host = new Host(settings); warmUps = new WarmUpQueue(warmUpSettings, host, this::listStatuses);
+        memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
+        host = new Host(settings); warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -114,7 +121,7 @@ public final class Worker implements AutoCloseable {
                 entry.getValue().deliverCatalog(catalog);
             } else {
                 entry.getValue().stop();
-                tasks.remove(entry.getKey());
+                tasks.remove(entry.getKey()); taskThreads.releaseThread(entry.getKey());
             }
         }
         failures.values().removeIf(failure -> !catalog.hasCopy(failure.dataflowId(), failure.generation()));
@@ -141,7 +148,7 @@ public final class Worker implements AutoCloseable {
                     && slot.incarnation() == identity.incarnation()
                     && !tasks.containsKey(id)) {
                 LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
-                PriorityScheduler thread = taskThreads.get(slot.threadIndex());
+                PriorityScheduler thread = taskThreads.assignThread(id, generation);
                 Task task = new Task(
                         id,
                         dataflow.withGeneration(generation),
@@ -286,7 +293,7 @@ private void sendHeartbeat() {
         Host(TaskSettings settings) {
             this.settings = settings;
 
-            disk = new DiskAccount(settings.spillDirectory(), taskThreads.size());
+            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount());
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.cluster.worker.WarmUpSettings;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -93,9 +92,7 @@ public final class SimulatedCluster {
         Worker worker = new Worker(
                 name,
                 environment,
-                Stream.generate(getProcess(name)::createThread)
-                        .limit(threadCount)
-                        .toList(), settings, new WarmUpSettings(getProcess(name).createThread(), /* limitMillis= */ 0));
+                threadCount, _ -> getProcess(name).createThread(), settings, /* warmUpLimitMillis= */ 0);
         workers.put(name, worker);
         worker.start();
     }
