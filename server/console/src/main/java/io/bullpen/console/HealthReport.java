@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The body of a coordinator's {@code /health} response.
  *
  * @param workers the IDs of the workers whose heartbeats arrive; empty on a standby
+ * @param warming true while a worker runs a plan on synthetic rows
  */
-public record HealthReport(boolean leader, List<String> workers) {
+public record HealthReport(boolean leader, List<String> workers, boolean warming) {
     static final String PATH = "/health";
 
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -30,7 +31,10 @@ public record HealthReport(boolean leader, List<String> workers) {
                 .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
                 .map(ClusterStatus.WorkerStatus::id)
                 .toList();
-        return new HealthReport(control.isLeader(), workers);
+        return new HealthReport(
+                control.isLeader(),
+                workers,
+                control.getStatus().workers().stream().anyMatch(ClusterStatus.WorkerStatus::warming));
     }
 
     /** Returns the report of the coordinator at {@code baseUrl}, unless it does not answer. */

@@ -131,8 +131,8 @@ class ConsoleServerTest {
         startServer(createEngine(), null);
         assertThat(sendRequest(createRequest("/ready")).body()).isEqualTo("no worker has joined");
 
-        cluster.status = new ClusterStatus(List.of(
-                new ClusterStatus.WorkerStatus("worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of())));
+        cluster.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
+                "worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of())));
         assertThat(sendRequest(createRequest("/ready")).statusCode()).isEqualTo(200);
         assertThat(sendRequest(createRequest("/metrics")).body()).contains("bullpen_workers{state=\"active\"} 1.0");
 

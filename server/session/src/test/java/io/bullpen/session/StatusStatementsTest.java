@@ -114,7 +114,7 @@ class StatusStatementsTest extends SessionFixture {
                 null,
                 QueryDiagnostics.EMPTY,
                 null);
-        control.status = new ClusterStatus(List.of(
-                new ClusterStatus.WorkerStatus("w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))));
+        control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
+                "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))));
     }
 }

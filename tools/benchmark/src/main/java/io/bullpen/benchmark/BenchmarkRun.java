@@ -1,7 +1,5 @@
 package io.bullpen.benchmark;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -16,12 +14,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -73,7 +73,9 @@ final class BenchmarkRun {
 
     /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
     Measurements runPaced() throws SQLException, IOException, InterruptedException {
-        Duration creationTime = createQueries(); awaitWarmWorkers(); Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
+        Duration creationTime = createQueries();
+        awaitWarmWorkers();
+        Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
                 .filter(query -> query.endNanos() == QueryEntry.NO_END)
                 .toList();
         try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
@@ -195,7 +197,9 @@ final class BenchmarkRun {
         do {
             Thread.sleep(SAMPLE_INTERVAL);
             warming.clear();
-            cluster.visitRows("SHOW WORKERS", row -> warming.add(row.getBoolean("warming"))); cluster.visitRows("SHOW QUERIES", row -> warming.add(row.getString("state").equals("starting")));
+            cluster.visitRows("SHOW WORKERS", row -> warming.add(row.getBoolean("warming")));
+            cluster.visitRows(
+                    "SHOW QUERIES", row -> warming.add(row.getString("state").equals("starting")));
         } while (warming.contains(true));
     }
 

@@ -25,9 +25,9 @@ final class LatencyRecorder {
     private final Histogram recentLatency = new Histogram(SIGNIFICANT_DIGITS);
 
     private final List<Long> maxMillisBySecond = new ArrayList<>();
-    private final List<Long> gapMillisBySecond = new ArrayList<>(); private final SortedMap<Long, Histogram> latenciesByMinute = new TreeMap<>();
+    private final List<Long> gapMillisBySecond = new ArrayList<>();
+    private final SortedMap<Long, Histogram> latenciesByMinute = new TreeMap<>();
     private long lastArrivalNanos = Long.MAX_VALUE;
-    
 
     /**
      * {@code visible} counts from the event time, and the others from the scheduled send time.
@@ -82,7 +82,10 @@ final class LatencyRecorder {
         lastArrivalNanos = arrivalNanos;
         int second = (int) (roundUpToMillis(arrivalNanos - warmUpEndNanos) / 1000);
         while (maxMillisBySecond.size() <= second) {
-            maxMillisBySecond.add(0L); gapMillisBySecond.add(0L); } gapMillisBySecond.set(second, Math.max(gapMillisBySecond.get(second), gapMillis));
+            maxMillisBySecond.add(0L);
+            gapMillisBySecond.add(0L);
+        }
+        gapMillisBySecond.set(second, Math.max(gapMillisBySecond.get(second), gapMillis));
         maxMillisBySecond.set(second, Math.max(maxMillisBySecond.get(second), latencyMillis));
     }
 

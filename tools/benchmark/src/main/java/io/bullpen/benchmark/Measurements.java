@@ -150,7 +150,9 @@ record Measurements(
         section.addValue("worst_query", summary.worstQueryName());
         addPercentiles(section, "worst_query", summary.worstQuery());
         addPercentiles(section, "trade_to_visible", summary.visible());
-        section.addValue("longest_output_gap_ms", summary.gapMillisBySecond().stream().reduce(0L, Math::max)); section.addValue("gap_ms_by_second", summary.gapMillisBySecond());
+        section.addValue(
+                "longest_output_gap_ms", summary.gapMillisBySecond().stream().reduce(0L, Math::max));
+        section.addValue("gap_ms_by_second", summary.gapMillisBySecond());
         section.addValue("p99_ms_by_minute", summary.p99MillisByMinute());
         section.addValue("p99_ms_of_alternate_minutes", summary.p99MillisOfAlternateMinutes());
         section.addValue("max_ms_by_second", summary.maxMillisBySecond());

@@ -4,7 +4,6 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
@@ -21,7 +20,6 @@ import java.util.function.Function;
 /** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used few. */
 public final class PlanCache {
     private static final int CAPACITY = 16;
-    
 
     private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
     private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * Runs the latest plan of a dataflow on {@link SyntheticRows} and discards the results, so that the JIT compiler has
  * optimized it before the first burst of records. It shares no state with the tasks, only their classes.
@@ -45,7 +46,9 @@ public final class PlanWarmer {
         StringDictionary strings = collectStrings(references.values());
         IntStream.range(0, TASK_COUNT).forEach(task -> {
             graphs.add(OperatorGraph.create(plan, references, task, TASK_COUNT, pages));
-            sourcesByTask.add(plan.listStreams().stream().map(table -> new SyntheticRows(table, task, strings)).toList());
+            sourcesByTask.add(plan.listStreams().stream()
+                    .map(table -> new SyntheticRows(table, task, strings))
+                    .toList());
         });
     }
 
@@ -54,7 +57,9 @@ public final class PlanWarmer {
         for (int number = 1; number <= STEP_COUNT && condition.getAsBoolean(); number++) {
             long endNanos = startNanos + number * STEP_NANOS;
             Step step = new Step(
-                    Position.atTime(endNanos - STEP_NANOS), Position.atTime(endNanos), number % STEPS_PER_CHECKPOINT == 0);
+                    Position.atTime(endNanos - STEP_NANOS),
+                    Position.atTime(endNanos),
+                    number % STEPS_PER_CHECKPOINT == 0);
             List<TaskGraph.StageOutput> outputs = List.of();
             for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
                 List<TaskGraph.StageOutput> sent = outputs;
@@ -74,7 +79,10 @@ public final class PlanWarmer {
             sourcesByTask.get(task).forEach(source -> source.beginStep(step));
             output = graph.runSourceStage(step, sourcesByTask.get(task));
         } else {
-            output = graph.runStage(stage, step, sent.stream().map(sender -> sender.messages().get(task)).toList());
+            output = graph.runStage(
+                    stage,
+                    step,
+                    sent.stream().map(sender -> sender.messages().get(task)).toList());
         }
         for (PagedChunk chunk : output.chunks()) {
             outputRowCount += chunk.rowCount();
@@ -89,7 +97,9 @@ public final class PlanWarmer {
     /** Starts with the primary keys of the reference tables, so that joins find matches. */
     private static StringDictionary collectStrings(Collection<ReferenceRows> references) {
         StringDictionary strings = new StringDictionary();
-        Stream<Object> keys = references.stream().flatMap(table -> table.rowsByPrimaryKey().keySet().stream()).flatMap(List::stream);
+        Stream<Object> keys = references.stream()
+                .flatMap(table -> table.rowsByPrimaryKey().keySet().stream())
+                .flatMap(List::stream);
         Stream.concat(keys.filter(String.class::isInstance), Stream.iterate(0, number -> number + 1))
                 .map(String::valueOf)
                 .distinct()

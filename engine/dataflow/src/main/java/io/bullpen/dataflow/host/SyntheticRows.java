@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+
 /** Random rows of one stream. Small numbers and the first strings are the most frequent, so state has busy and rare keys. */
 final class SyntheticRows implements TaskGraph.SourceRows {
     static final int VALUE_COUNT = 1000;
@@ -56,7 +57,8 @@ final class SyntheticRows implements TaskGraph.SourceRows {
         remainingBatchCount--;
         SequenceLayout sequences = SequenceLayout.of(table);
         for (int row = 0; row < BATCH_ROWS; row++) {
-            long timeNanos = random.nextLong(step.start().timeNanos(), step.end().timeNanos());
+            long timeNanos =
+                    random.nextLong(step.start().timeNanos(), step.end().timeNanos());
             // All strings of a row are equal, which bounds the number of composite keys.
             long stringCode = drawNumber() - 1;
             for (int index = 0; index < table.columns().size(); index++) {

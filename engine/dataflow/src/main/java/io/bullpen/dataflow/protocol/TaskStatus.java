@@ -29,9 +29,10 @@ public record TaskStatus(
         QueryDiagnostics diagnostics,
         @Nullable StandbyStatus standby) {
     public long countUnreadRecords() {
-        return partitions.stream().mapToLong(partition -> partition.endOffset() - partition.nextOffset()).sum();
+        return partitions.stream()
+                .mapToLong(partition -> partition.endOffset() - partition.nextOffset())
+                .sum();
     }
-
 
     /**
      * The progress of one source partition.

@@ -1,10 +1,12 @@
 package io.bullpen.cli.local;
 
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.console.HealthReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +25,7 @@ final class ClusterStartup {
         this.lifetime = lifetime;
     }
 
-    /** Starts each of {@code phases} when the one before is ready, then waits for a leader that knows the new workers. */
+    /** Starts each of {@code phases} when the one before is ready, then waits for a leader that knows the new workers, and for their warm-up. */
     void startNodes(List<List<NodeProcess>> phases) throws IOException, InterruptedException {
         Thread shutdownHook = new Thread(this::killStartedNodes);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
@@ -34,6 +36,7 @@ final class ClusterStartup {
             }
             awaitCondition(
                     "the workers did not join a leading coordinator", () -> checkNodesReady() && checkWorkersJoined());
+            Polling.waitUntil(TIMEOUT, () -> streamHealth().noneMatch(HealthReport::warming));
         } catch (IOException | InterruptedException | RuntimeException failure) {
             killStartedNodes();
             throw failure;
@@ -77,9 +80,13 @@ final class ClusterStartup {
                 .filter(node -> node.role() == Role.WORKER)
                 .map(LocalNode::getId)
                 .toList();
-        return topology.listNodes(Role.COORDINATOR).stream()
-                .flatMap(node -> topology.access().tryFetchHealth(node).stream())
+        return streamHealth()
                 .anyMatch(health -> health.leader() && health.workers().containsAll(workerIds));
+    }
+
+    private Stream<HealthReport> streamHealth() {
+        return topology.listNodes(Role.COORDINATOR).stream()
+                .flatMap(node -> topology.access().tryFetchHealth(node).stream());
     }
 
     private static void awaitCondition(String failure, Polling.Condition condition)

@@ -8,11 +8,9 @@ import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,11 +58,15 @@ public final class WorkerCommand implements Callable<Integer> {
                     "The commit latency to stay within. A longer one needs fewer commits, which saves the brokers' CPU.")
     private Duration latencyTarget = Duration.ZERO;
 
-    @Option(names = "--warm-up-limit", paramLabel = "DURATION", defaultValue = "20s",
- description = "The longest time for which a plan runs on synthetic rows while few records arrive; 0s disables that.")
- private Duration warmUpLimit = Duration.ZERO;
+    @Option(
+            names = "--warm-up-limit",
+            paramLabel = "DURATION",
+            defaultValue = "20s",
+            description =
+                    "The longest time for which a plan runs on synthetic rows while few records arrive; 0s disables that.")
+    private Duration warmUpLimit = Duration.ZERO;
 
- @Override
+    @Override
     public Integer call() throws IOException, InterruptedException {
         if (threadCount < 1) {
             throw new CommandException("--threads is %d; use at least 1".formatted(threadCount));
@@ -81,7 +83,8 @@ public final class WorkerCommand implements Callable<Integer> {
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
-        Worker worker = new Worker(id, environment, threadCount, ThreadScheduler::new, settings, warmUpLimit.toMillis());
+        Worker worker =
+                new Worker(id, environment, threadCount, ThreadScheduler::new, settings, warmUpLimit.toMillis());
         HeapMonitor.addListener(liveBytes ->
                 worker.getMemoryAccount().reconcileWithHeap(heapBytes * MAX_LIVE_PERCENT / 100 - liveBytes));
         worker.start();

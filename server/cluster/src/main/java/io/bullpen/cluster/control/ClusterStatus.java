@@ -194,7 +194,13 @@ public record ClusterStatus(
 
     /** One worker, with the tasks of its last heartbeat, of all copies. */
     public record WorkerStatus(
-            String id, String address, int threadCount, State state, boolean warming, long heartbeatAgeMillis, List<TaskStatus> tasks) {
+            String id,
+            String address,
+            int threadCount,
+            State state,
+            boolean warming,
+            long heartbeatAgeMillis,
+            List<TaskStatus> tasks) {
         public List<TaskStatus> listActiveTasks() {
             return tasks.stream().filter(task -> task.standby() == null).toList();
         }

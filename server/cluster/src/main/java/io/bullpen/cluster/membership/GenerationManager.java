@@ -252,7 +252,10 @@ public final class GenerationManager {
                 return List.of(new DataflowChange.CompleteTakeover(prepared.recovery()).forDataflow(dataflow.id()));
             }
             // The restart waits until a failure is attributed, or it could be given the failed worker.
- return policy.inspectGeneration(dataflow, standby).isPresent() || term.getElapsedMillis() >= preparedMillis + TAKEOVER_TIMEOUT_MILLIS ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED) : List.of();
+            return policy.inspectGeneration(dataflow, standby).isPresent()
+                            || term.getElapsedMillis() >= preparedMillis + TAKEOVER_TIMEOUT_MILLIS
+                    ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
+                    : List.of();
         }
 
         /** During a backoff the generation has no tasks, so the failed writers are fenced and statements need no hold. */

@@ -252,7 +252,13 @@ public final class Membership {
         List<TaskStatus> tasks = state == ClusterStatus.State.FAILED ? List.of() : member.heartbeat.tasks();
         long ageMillis = clock.getElapsedMillis() - member.heartbeatMillis;
         return new ClusterStatus.WorkerStatus(
-                worker.id(), worker.address(), worker.threadCount(), state, member.heartbeat.warming() && state != ClusterStatus.State.FAILED, ageMillis, tasks);
+                worker.id(),
+                worker.address(),
+                worker.threadCount(),
+                state,
+                member.heartbeat.warming() && state != ClusterStatus.State.FAILED,
+                ageMillis,
+                tasks);
     }
 
     private ClusterStatus.State getState(Member member) {

@@ -28,7 +28,9 @@ public record RecoveryReader(LogService log, Namespace namespace) implements Gen
         Generation next = Objects.requireNonNull(dataflow.generation());
         CompletableFuture<Void> fenced = next.tasks().isEmpty()
                 ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
-                : new GenerationWriters(log, namespace).fenceWriters(catalog, dataflow).thenRun(() -> LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()));
+                : new GenerationWriters(log, namespace)
+                        .fenceWriters(catalog, dataflow)
+                        .thenRun(() -> LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()));
         return fenced.thenCompose(_ -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
                 .thenCompose(recovery -> new QueryIsolation(log, namespace)

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
@@ -11,6 +10,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.HashMap;
 import java.util.List;
@@ -122,7 +122,8 @@ final class StandbyPolicy {
             }
         }
         if (moving
-                && (allocator.getTaskCount() == 0 || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
+                && (allocator.getTaskCount() == 0
+                        || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
                         || dataflow.isSideOutputPass()
                         || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
             return Optional.of(new DataflowChange.ProposeGeneration());

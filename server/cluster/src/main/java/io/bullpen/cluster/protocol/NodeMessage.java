@@ -31,7 +31,8 @@ public sealed interface NodeMessage {
             boolean connectedToLog,
             boolean throttled,
             boolean silentPeer,
-            boolean draining, boolean warming,
+            boolean draining,
+            boolean warming,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)
             implements NodeMessage {}

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * Assigns tasks to threads. The tasks of one slot share a thread, on which catch-up dataflows have a lower priority. A
  * standby takes the slot's second thread, so that the operating system preempts it while it restores and catches up.
@@ -30,9 +31,12 @@ final class TaskThreads {
     }
 
     PriorityScheduler assignThread(TaskId task, Generation generation) {
-        List<PriorityScheduler> threads = threadsBySlot.get(generation.tasks().get(task.index()).threadIndex());
-        Comparator<PriorityScheduler> load = Comparator.comparingInt(thread -> Collections.frequency(threadsByTask.values(), thread));
-        return threadsByTask.computeIfAbsent(task, _ -> generation.active() ? Collections.max(threads, load) : Collections.min(threads, load));
+        List<PriorityScheduler> threads =
+                threadsBySlot.get(generation.tasks().get(task.index()).threadIndex());
+        Comparator<PriorityScheduler> load =
+                Comparator.comparingInt(thread -> Collections.frequency(threadsByTask.values(), thread));
+        return threadsByTask.computeIfAbsent(
+                task, _ -> generation.active() ? Collections.max(threads, load) : Collections.min(threads, load));
     }
 
     void releaseThread(TaskId task) {

@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Warms the plan of each primary dataflow once, and again whenever its queries have doubled. Real records warm a plan
  * better and need the CPU, so it stops when this worker's tasks have enough of them.
@@ -28,7 +29,8 @@ final class WarmUpQueue {
 
     private static final long SUFFICIENT_RECORD_COUNT = 200_000;
 
-    private final Scheduler thread; private final long limitMillis;
+    private final Scheduler thread;
+    private final long limitMillis;
     private final TaskHost host;
     private final Supplier<List<TaskStatus>> tasks;
     private final Map<Integer, Integer> queryCountsByDataflow = new HashMap<>();
@@ -37,7 +39,8 @@ final class WarmUpQueue {
 
     /** Any thread may call {@code tasks}. */
     WarmUpQueue(Scheduler thread, long limitMillis, TaskHost host, Supplier<List<TaskStatus>> tasks) {
-        this.thread = thread; this.limitMillis = limitMillis;
+        this.thread = thread;
+        this.limitMillis = limitMillis;
         this.host = host;
         this.tasks = tasks;
     }
@@ -68,7 +71,7 @@ final class WarmUpQueue {
     }
 
     private void warmPlan(Catalog catalog, DataflowEntry dataflow) {
-        
+
         long startMillis = thread.getElapsedMillis();
         try (PageStore pages = host.openPageStore()) {
             MemoryAccount.Reservation memory = pages.getReservation();
@@ -76,8 +79,13 @@ final class WarmUpQueue {
                     && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT
                     && memory.getFreeBytes() > memory.getLimitBytes() / 2;
             if (isUseful.getAsBoolean()) {
-                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages).runSteps(thread.getEpochNanos(), isUseful);
-                LOGGER.info("Warmed dataflow {} with {} result rows in {} ms", dataflow.id(), rowCount, thread.getElapsedMillis() - startMillis);
+                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages)
+                        .runSteps(thread.getEpochNanos(), isUseful);
+                LOGGER.info(
+                        "Warmed dataflow {} with {} result rows in {} ms",
+                        dataflow.id(),
+                        rowCount,
+                        thread.getElapsedMillis() - startMillis);
             }
         } catch (RuntimeException failure) {
             LOGGER.warn("Stopped warming dataflow {}", dataflow.id(), failure);
@@ -89,7 +97,8 @@ final class WarmUpQueue {
     private long countRecords(DataflowEntry dataflow) {
         return tasks.get().stream()
                 .filter(task -> task.dataflowId() == dataflow.id())
-                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) + task.countUnreadRecords())
+                .mapToLong(task ->
+                        task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) + task.countUnreadRecords())
                 .sum();
     }
 }

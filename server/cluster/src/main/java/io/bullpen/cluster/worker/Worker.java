@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import java.util.function.Function;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +53,8 @@ public final class Worker implements AutoCloseable {
     private final HoldExpiry holdExpiry;
     private final PeerMonitor peers;
     private final MemoryAccount memory;
-    private final TaskHost host; private final WarmUpQueue warmUps;
+    private final TaskHost host;
+    private final WarmUpQueue warmUps;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
@@ -72,7 +73,12 @@ public final class Worker implements AutoCloseable {
      * @param warmUpLimitMillis the longest time for which a plan runs on synthetic rows; 0 disables that
      */
     public Worker(
-            String id, NodeEnvironment environment, int threadCount, Function<String, Scheduler> threadFactory, TaskSettings settings, long warmUpLimitMillis) {
+            String id,
+            NodeEnvironment environment,
+            int threadCount,
+            Function<String, Scheduler> threadFactory,
+            TaskSettings settings,
+            long warmUpLimitMillis) {
         long incarnation = environment.scheduler().getEpochMillis();
         identity = new NodeMessage.WorkerIdentity(
                 id, incarnation, environment.transport().getAddress(), threadCount);
@@ -83,7 +89,8 @@ public final class Worker implements AutoCloseable {
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
-        host = new Host(settings); warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
+        host = new Host(settings);
+        warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -121,7 +128,8 @@ public final class Worker implements AutoCloseable {
                 entry.getValue().deliverCatalog(catalog);
             } else {
                 entry.getValue().stop();
-                tasks.remove(entry.getKey()); taskThreads.releaseThread(entry.getKey());
+                tasks.remove(entry.getKey());
+                taskThreads.releaseThread(entry.getKey());
             }
         }
         failures.values().removeIf(failure -> !catalog.hasCopy(failure.dataflowId(), failure.generation()));
@@ -133,7 +141,8 @@ public final class Worker implements AutoCloseable {
                         && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
             holdExpiry.watchVersion(catalog.version());
         }
-        watchReplicatedCopies(catalog); warmUps.onCatalog(catalog);
+        watchReplicatedCopies(catalog);
+        warmUps.onCatalog(catalog);
         List<NodeMessage.HoldRequest> holds = List.copyOf(deferredHolds);
         deferredHolds.clear();
         holds.forEach(this::onHoldRequest);
@@ -263,14 +272,17 @@ public final class Worker implements AutoCloseable {
     }
 
     private List<TaskStatus> listStatuses() {
-return tasks.values().stream().map(Task::getStatus).filter(Objects::nonNull).toList();
-}
+        return tasks.values().stream()
+                .map(Task::getStatus)
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
-private void sendHeartbeat() {
+    private void sendHeartbeat() {
         Catalog catalog = catalogLog.getCatalog();
         LeaderEntry leader = catalog.leader();
         if (leader != null) {
-            
+
             environment.sendMessage(
                     leader.address(),
                     new NodeMessage.Heartbeat(
@@ -279,7 +291,9 @@ private void sendHeartbeat() {
                             catalogLog.isConnected(),
                             catalogLog.isThrottled(),
                             peers.hasSilentPeer(heartbeatIntervalMillis),
-                            draining, warmUps.isWarming(), listStatuses(),
+                            draining,
+                            warmUps.isWarming(),
+                            listStatuses(),
                             List.copyOf(failures.values())));
         }
     }

@@ -33,7 +33,8 @@ abstract class MembershipFixture {
                 true,
                 false,
                 false,
-                draining, false,
+                draining,
+                false,
                 List.of(),
                 failures);
     }

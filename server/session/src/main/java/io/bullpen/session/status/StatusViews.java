@@ -166,7 +166,8 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addInteger(
                         "standby_tasks",
                         worker ->
-                                worker.tasks().size() - worker.listActiveTasks().size()).addBoolean("warming", WorkerStatus::warming)
+                                worker.tasks().size() - worker.listActiveTasks().size())
+                .addBoolean("warming", WorkerStatus::warming)
                 .build();
     }
 

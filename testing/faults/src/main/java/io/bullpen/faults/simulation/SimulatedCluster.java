@@ -27,7 +27,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Coordinators and workers on one simulator. A node's name is also its address. */
 public final class SimulatedCluster {
@@ -92,7 +91,10 @@ public final class SimulatedCluster {
         Worker worker = new Worker(
                 name,
                 environment,
-                threadCount, _ -> getProcess(name).createThread(), settings, /* warmUpLimitMillis= */ 0);
+                threadCount,
+                _ -> getProcess(name).createThread(),
+                settings,
+                /* warmUpLimitMillis= */ 0);
         workers.put(name, worker);
         worker.start();
     }

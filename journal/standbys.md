@@ -1,0 +1,55 @@
+# Standbys
+
+## Problem
+
+Every failure and every change of workers restarted all tasks from a checkpoint: 2 to 5 s without output, and longer on a cold process. A false suspicion
+cost the same, so detection had to be slow. Output is deterministic, so a second copy can hold the same rows. The question was how it knows which of
+them the first copy has committed.
+
+## Following steps, or trimming by position
+
+Writers of one copy commit at different step ends, and a writer skips committed output by dropping whole steps.
+
+| | independent steps, trimmed by position | following the active copy's step ends (kept) |
+| --- | --- | --- |
+| encoded rows | need a position each: 16 bytes on about 5 million rows/s, through every encoder and the exchange. Rows of a chunk are ordered only per key, so trimming filters every record. | unchanged |
+| cuts | a hold must stop both sequencers, so a paused standby delays every statement | a hold stops the active sequencer, and the standby is behind it |
+| discarding | needs the committed position from the active copy or the position topic anyway | the same message carries it |
+| at a takeover | can be ahead, and has the results of the detection time ready | computes them afterwards, as one large step |
+
+Only the second was built. The first could gain at most the time to compute the 0.5 s of input that a detection takes. That is small beside the measured
+latencies below, and it would have put a cost on every row of every copy. The table is reasoning, not measurement.
+
+Forwarding each announcement would have made a lost message fatal for the standby. The message instead lists *all* step ends above the committed
+position, usually two or three. So it needs no sequence numbers and no reply, and a standby that is catching up takes large steps of its own below that position.
+
+## Rules that were not obvious
+
+- **A stored position can lie inside a standby's step.** Steps without rows store no position, so it can be below the reported one. The step then has
+  no uncommitted rows, and is dropped whole.
+- **The reported position must be forgotten at the takeover.** A statement can put its cut between the stored positions and the reported one, and create rows there.
+- **Side outputs need no messages.** A step passes a partition's watermark only after the reader has consumed the records at that watermark. So the
+  committed position also tells which late and rejected records are committed.
+- **The catalog is pruned at checkpoints**, and a lagging standby is a replay from an older one. It would have run merged queries without their state.
+  Pruning now waits for standbys, and one that has not passed the last checkpoint does not take over.
+- **Readers do not follow**, so holds of readers include the standby's. Following the active copy's offsets would have needed a message per fetch and repeated fetches.
+  The price is that a paused standby delays a watermark advance, and with it the output, until it is removed after 2 s.
+- **Other standbys end at a takeover**, because they may be ahead of the new active copy and so of its next cut.
+
+## What went wrong
+
+**Replay points moved back.** I assumed that a checkpoint's replay points are a function of its position. They are the starts of fetches, which differ between copies. The first checkpoint
+after a takeover could name records that the archive had already deleted, and a recovery after the source's retention then stopped the dataflow. The simulation
+found it in 1 of 2,143 seeds. A takeover now inherits the last checkpoint's points as a lower limit.
+
+**Two copies on one thread.** The first version ran a successor on the active copy's threads. Going from 6 to 9 tasks at 2M events/s, with heaps of 2 GiB, cut the active copy
+to 570,000 events/s and raised latency to 43 s, until the timeout restarted it. A standby now has a thread of its own, which the operating system preempts, and a handover that
+lets 4 million records pile up becomes a restart. The next run also had 4 GiB and other task counts, so I do not know how much of the 43 s was a lack of memory.
+
+**A restart after a failed takeover** was given the worker that had just died, and so took one more generation. It now waits until that failure is attributed.
+
+## Detection
+
+A kill is noticed by the peers' links, or by a link that the leader keeps to the sequencer's worker. A pause is 0.5 s of missing heartbeats. A cut link
+between two workers took the transport 3 s, and a cut from Kafka up to 5.5 s. Workers of a replicated dataflow therefore send each other heartbeats, and poll
+the catalog every 200 ms. I considered suspecting any copy whose steps stall, but holds, merges, slow brokers and long stages all look the same.
