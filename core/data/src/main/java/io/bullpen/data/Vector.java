@@ -160,11 +160,7 @@ public final class Vector {
         words[row] = low;
         long difference = high ^ (low >> 63);
         if (wide || difference != 0) {
-            if (highWords.length < words.length) {
-                highWords = new long[words.length];
-            }
-            wide = true;
-            highWords[row] = difference;
+            useHighBits()[row] = difference;
         }
     }
 
@@ -196,18 +192,33 @@ public final class Vector {
     public void append(int firstRow, Vector source, int[] rows, int count) {
         ensureCapacity(firstRow + count);
         dictionary = source.dictionary;
-        long[] sourceWords = source.words;
-        long[] targetWords = words;
-        for (int i = 0; i < count; i++) {
-            targetWords[firstRow + i] = sourceWords[rows[i]];
-        }
+        gatherWords(source.words, rows, count, words, firstRow);
         appendMarks(firstRow, source, rows, count);
         if (source.wide) {
-            for (int i = 0; i < count; i++) {
-                setWide(firstRow + i, source.getHighWord(rows[i]), sourceWords[rows[i]]);
-            }
-        }
-    }
+boolean wasWide = wide;
+gatherWords(source.highWords, rows, count, useHighBits(), firstRow);
+wide = wasWide || hasHighBits(firstRow, firstRow + count);
+}
+}
+
+/** Replaces the contents with the first {@code count} rows of {@code source}. */
+public void copyFrom(Vector source, int count) {
+reset(count);
+appendRange(0, source, 0, count);
+}
+
+/** Is {@link #append} for {@code count} consecutive rows from {@code firstSourceRow}. */
+public void appendRange(int firstRow, Vector source, int firstSourceRow, int count) {
+ensureCapacity(firstRow + count);
+dictionary = source.dictionary;
+System.arraycopy(source.words, firstSourceRow, words, firstRow, count);
+if (source.marked) {
+System.arraycopy(source.marks, firstSourceRow, useMarks(), firstRow, count);
+}
+if (source.wide) {
+System.arraycopy(source.highWords, firstSourceRow, useHighBits(), firstRow, count);
+}
+}
 
     /** Is {@link #append} for the marks alone. The vector must have room for the rows. */
     public void appendMarks(int firstRow, Vector source, int[] rows, int count) {
@@ -256,4 +267,27 @@ public final class Vector {
             default -> throw new IllegalArgumentException(value.getClass() + " is not the boxed class of " + type);
         }
     }
+
+private long[] useHighBits() {
+if (highWords.length < words.length) {
+highWords = new long[words.length];
+}
+wide = true;
+return highWords;
+}
+
+private boolean hasHighBits(int startRow, int endRow) {
+for (int row = startRow; row < endRow; row++) {
+if (highWords[row] != 0) {
+return true;
+}
+}
+return false;
+}
+
+private static void gatherWords(long[] source, int[] rows, int count, long[] target, int firstIndex) {
+for (int i = 0; i < count; i++) {
+target[firstIndex + i] = source[rows[i]];
+}
+}
 }

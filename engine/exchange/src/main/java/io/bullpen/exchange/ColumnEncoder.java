@@ -50,24 +50,11 @@ final class ColumnEncoder {
 
     /** Copies the current batch to {@code firstRow} onward. Row 0 discards the buffered rows. */
     void bufferBatch(int firstRow, int rowCount) {
-        Vector batch = reader.read();
         rows = buffer;
         if (firstRow == 0) {
             buffer.reset(0);
         }
-        buffer.ensureCapacity(firstRow + rowCount);
-        System.arraycopy(batch.getWords(), 0, buffer.getWords(), firstRow, rowCount);
-        if (batch.hasMarks()) {
-            System.arraycopy(batch.useMarks(), 0, buffer.useMarks(), firstRow, rowCount);
-        }
-        if (batch.isWide()) {
-            for (int row = 0; row < rowCount; row++) {
-                buffer.setWide(firstRow + row, batch.getHighWord(row), batch.getWords()[row]);
-            }
-        }
-        if (strings != null) {
-            buffer.setDictionary(batch.getDictionary());
-        }
+        buffer.appendRange(firstRow, reader.read(), 0, rowCount);
     }
 
     /** Prepares the first {@code count} of {@code order}, which are indexes among the {@code rowCount} buffered rows. */
@@ -83,8 +70,8 @@ final class ColumnEncoder {
         }
         if (rows.isWide()) {
             long[] unpacked = new long[rowCount];
-            Arrays.setAll(unpacked, rows::getHighWord);
-            highWords.packWords(unpacked, rowCount, order, count);
+Arrays.setAll(unpacked, rows::getHighWord);
+highWords.packWords(unpacked, rowCount, order, count);
         }
     }
 

@@ -46,7 +46,7 @@ final class StepQueue implements Operator {
                         .toList()
                 : freeColumns.pop();
         for (int i = 0; i < columns.size(); i++) {
-            columns.get(i).gather(readers.get(i).read(), RowMask.listAllRows(), rowCount);
+            columns.get(i).copyFrom(readers.get(i).read(), rowCount);
         }
         openStep.add(new Batch(columns, rowCount));
     }

@@ -98,7 +98,7 @@ final class ConditionalKernels {
 
     /** Is {@link #computeCase} without a branch per row. Each WHEN overwrites the results of the later ones. */
     private static void blendBranches(Vector[] arguments, int rowCount, Vector result) {
-        result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        result.copyFrom(arguments[arguments.length - 1], rowCount);
         long[] words = result.getWords();
         for (int index = arguments.length - 3; index >= 0; index -= 2) {
             Vector condition = arguments[index];
@@ -116,7 +116,7 @@ final class ConditionalKernels {
     }
 
     private static void blendPresentValues(Vector[] arguments, int rowCount, Vector result) {
-        result.gather(arguments[arguments.length - 1], RowMask.listAllRows(), rowCount);
+        result.copyFrom(arguments[arguments.length - 1], rowCount);
         long[] words = result.getWords();
         for (int index = arguments.length - 2; index >= 0; index--) {
             Vector argument = arguments[index];

@@ -23,7 +23,7 @@ final class SubsetEvaluator {
     void computeRows(int[] batchRows, int count, Vector target) {
         rows = batchRows;
         subset.beginBatch(count);
-        target.gather(result.read(), RowMask.listAllRows(), count);
+        target.copyFrom(result.read(), count);
         subset.finishBatch();
     }
 

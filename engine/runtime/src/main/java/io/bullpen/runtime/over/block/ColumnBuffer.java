@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 public final class ColumnBuffer implements ColumnReader {
     private final Vector vector;
     private final StringInterner interner = new StringInterner();
-    private final RowIndexes rowIndexes = new RowIndexes();
+    
     private int[] codes = {};
 
     public ColumnBuffer(SqlType type) {
@@ -29,7 +29,7 @@ public final class ColumnBuffer implements ColumnReader {
         if (firstRow == 0) {
             vector.reset(rowCount);
         }
-        vector.append(firstRow, source, rowIndexes.listRows(0, rowCount), rowCount);
+        vector.appendRange(firstRow, source, 0, rowCount);
         vector.setDictionary(interner.getDictionary());
         if (vector.getType().kind() == TypeKind.VARCHAR) {
             codes = IntArrays.grow(codes, rowCount);

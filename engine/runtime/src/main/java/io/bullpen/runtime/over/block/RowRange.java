@@ -63,7 +63,8 @@ public final class RowRange {
             }
             if (copiedBatchNumber != batchNumber) {
                 copiedBatchNumber = batchNumber;
-                buffer.get().gather(source.read(), rowIndexes.get().listRows(start, rowCount), rowCount);
+                buffer.get().reset(rowCount);
+buffer.get().appendRange(0, source.read(), start, rowCount);
             }
             return buffer.get();
         }

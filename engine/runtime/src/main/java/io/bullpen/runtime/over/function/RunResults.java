@@ -23,7 +23,7 @@ final class RunResults {
     private int resultCount;
 
     private static final class Buffers {
-        final RowIndexes rowIndexes = new RowIndexes();
+        
         /** For each added run, the index of a row's result minus that row. */
         int[] offsets = {};
 
@@ -70,7 +70,7 @@ final class RunResults {
             resultBuffer.get().reset(addedRowCount);
         }
         int count = addedRowCount - resultCount;
-        resultBuffer.get().append(resultCount, results, buffers.get().rowIndexes.listRows(0, count), count);
+        resultBuffer.get().appendRange(resultCount, results, 0, count);
         resultCount = addedRowCount;
     }
 
@@ -111,8 +111,7 @@ final class RunResults {
         KeyRuns runs = keys.getRuns();
         Vector block = blockBuffer.get();
         if (otherResults != null) {
-            block.gather(
-                    otherResults.read(), buffers.get().rowIndexes.listRows(0, runs.getRowCount()), runs.getRowCount());
+            block.copyFrom(otherResults.read(), runs.getRowCount());
         } else {
             block.reset(runs.getRowCount());
         }
