@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.runtime.RowMask;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
@@ -9,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a tree of calls in one generated loop, or with a fallback for a batch that the loop cannot handle. */
-final class FusedExpression implements ColumnReader {
+final class FusedExpression implements ConditionReader {
     private final ExpressionScope scope;
     private final Fusion.Program program;
     private final OverflowCheck overflowCheck = new OverflowCheck();
@@ -19,6 +20,8 @@ final class FusedExpression implements ColumnReader {
     private final Supplier<Vector> resultSupplier;
     /** Generated on first use, because most subexpressions are bound only for the sake of a fallback. */
     private @Nullable WordLoop loop;
+
+private @Nullable WordLoop maskLoop;
 
     FusedExpression(ExpressionScope scope, Call call, ColumnReader fallback, Supplier<Vector> resultSupplier) {
         this.scope = scope;
@@ -31,14 +34,7 @@ final class FusedExpression implements ColumnReader {
 
     @Override
     public Vector read() {
-        Vector[] columns = inputs.readVectors();
-        for (int i = 0; i < columns.length; i++) {
-            if (columns[i].isWide() || (columns[i].hasMarks() && !program.strict())) {
-                return fallback.read();
-            }
-            inputWords[i] = columns[i].getWords();
-        }
-        if (!overflowCheck.isSafe(program.bound())) {
+        if (!tryReadInputs()) {
             return fallback.read();
         }
         if (loop == null) {
@@ -48,7 +44,38 @@ final class FusedExpression implements ColumnReader {
         Vector result = resultSupplier.get();
         result.reset(rowCount);
         loop.computeRows(inputWords, program.parameters(), result.getWords(), rowCount);
-        VectorRows.mergeMarks(columns, rowCount, result);
+        VectorRows.mergeMarks(inputs.readVectors(), rowCount, result);
         return result;
     }
+
+@Override
+public boolean trySelectTrue(RowMask mask) {
+if (!tryReadInputs()) {
+return fallback instanceof ConditionReader condition && condition.trySelectTrue(mask);
+}
+int rowCount = scope.getRowCount();
+if (inputs.hasErrors(rowCount)) {
+return false;
+}
+if (maskLoop == null) {
+maskLoop = LoopGenerator.getLoop(new Shape.Mask(program.shape()));
+}
+maskLoop.computeRows(inputWords, program.parameters(), mask.reset(rowCount), rowCount);
+for (Vector column : inputs.readVectors()) {
+mask.removeMarkedRows(column, rowCount);
+}
+return true;
+}
+
+/** Returns false if the current batch needs the fallback. */
+private boolean tryReadInputs() {
+Vector[] columns = inputs.readVectors();
+for (int i = 0; i < columns.length; i++) {
+if (columns[i].isWide() || (columns[i].hasMarks() && !program.strict())) {
+return false;
+}
+inputWords[i] = columns[i].getWords();
+}
+return overflowCheck.isSafe(program.bound());
+}
 }

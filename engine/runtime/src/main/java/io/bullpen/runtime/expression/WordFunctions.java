@@ -86,9 +86,10 @@ final class WordFunctions {
         return VectorRows.toWord(Double.longBitsToDouble(left) * Double.longBitsToDouble(right));
     }
 
-    static long isLessDouble(long left, long right) {
-        return isLess(toOrderedWord(left), toOrderedWord(right));
-    }
+    /** Doubles are finite and never -0.0, so their difference is negative exactly if {@code left} is less. */
+static long isLessDouble(long left, long right) {
+return Double.doubleToRawLongBits(Double.longBitsToDouble(left) - Double.longBitsToDouble(right)) >>> 63;
+}
 
     /** Returns a word that is ordered as the double with the given {@code bits}. */
     static long toOrderedWord(long bits) {
