@@ -175,13 +175,11 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     /** Each row displaces one value from a full ROWS frame, which is in the block or in the history. */
     private void subtractDisplacedValues(Frames frames, Scratch scratch, SumDigits changes) {
         RingEntries displaced = frames.listDisplacedValues(scratch.values);
-        int[] rows = displaced.getIndexes();
-        int count = displaced.getCount();
-        format.splitValues(scratch.values, count, scratch.digits);
+        format.splitValues(scratch.values, displaced.getCount(), scratch.digits);
         for (int digit = 0; digit < digitFields.length; digit++) {
             long[] lane = changes.getLane(digit);
             subtractWithinRuns(frames.getRuns(), frames.getRowLimit(), lane);
-            subtractAtRows(scratch.digits.getLane(digit), rows, count, lane);
+            displaced.subtractAtIndexes(scratch.digits.getLane(digit), lane);
         }
     }
 
@@ -199,11 +197,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-    private static void subtractAtRows(long[] subtrahends, int[] rows, int count, long[] lane) {
-        for (int i = 0; i < count; i++) {
-            lane[rows[i]] -= subtrahends[i];
-        }
-    }
+
 
     /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
     private void subtractLeavingValues(Frames frames, Scratch scratch, SumDigits changes) {

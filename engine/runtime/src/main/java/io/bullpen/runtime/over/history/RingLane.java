@@ -8,6 +8,10 @@ import java.util.Arrays;
 final class RingLane {
     /** Reaches most cache lines also if ranges are short. The others are then close enough for their misses to overlap. */
     private static final int PREFETCH_STRIDE = 2;
+    /** The hardware prefetches the rest of a longer segment. */
+    private static final int MAX_PREFETCHED_WORDS = 512;
+
+private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
 
     private int[] narrowWords = {};
     private long[] wideWords = {};
@@ -66,20 +70,27 @@ final class RingLane {
         prefetchEntries(entries, PREFETCH_STRIDE);
         int[] addresses = entries.getAddresses();
         int[] indexes = entries.getIndexes();
-        int entryCount = entries.getCount();
+        int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[indexes[entry]] = getWord(addresses[entry]);
-        }
+}
+for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+loadWords(addresses[segment], entries.getSegmentLength(segment), target, indexes[segment]);
+}
     }
 
     /** Copies the words of the entries to consecutive elements of {@code target}. */
     void listEntries(RingEntries entries, long[] target) {
         prefetchEntries(entries, PREFETCH_STRIDE);
         int[] addresses = entries.getAddresses();
-        int entryCount = entries.getCount();
+        int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[entry] = getWord(addresses[entry]);
-        }
+}
+for (int segment = 0, index = 0; segment < entries.getSegmentCount(); segment++) {
+loadWords(addresses[segment], entries.getSegmentLength(segment), target, index);
+index += entries.getSegmentLength(segment);
+}
     }
 
     /** Copies the word at the index of each entry in {@code source} to its address. */
@@ -87,19 +98,28 @@ final class RingLane {
         prefetchEntries(entries, PREFETCH_STRIDE);
         int[] addresses = entries.getAddresses();
         int[] indexes = entries.getIndexes();
-        int entryCount = entries.getCount();
+        int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             setWord(addresses[entry], source[indexes[entry]]);
-        }
+}
+for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+storeWords(source, indexes[segment], addresses[segment], entries.getSegmentLength(segment));
+}
     }
 
-    /** Loads every {@code stride}-th entry into the cache. A loop that does anything else pays several times as much. */
+    /** Loads every {@code stride}-th entry, or the segments, into the cache. Any other loop pays several times as much. */
     void prefetchEntries(RingEntries entries, int stride) {
         int[] addresses = entries.getAddresses();
         long bits = 0;
-        for (int entry = 0; entry < entries.getCount(); entry += stride) {
+        for (int entry = 0; entry < entries.getEntryCount(); entry += stride) {
             bits |= getStoredBits(addresses[entry]);
-        }
+}
+for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+for (int i = Math.min(entries.getSegmentLength(segment), MAX_PREFETCHED_WORDS) - 1; i >= 0; i -= WIDE_WORDS_PER_CACHE_LINE) {
+bits |= getStoredBits(addresses[segment] + i);
+}
+bits |= getStoredBits(addresses[segment]);
+}
         prefetchedBits = bits;
     }
 
@@ -127,6 +147,16 @@ final class RingLane {
 
     private long getStoredBits(int address) {
         return wide ? wideWords[address] : narrowWords[address];
+    }
+
+    private void storeWords(long[] source, int index, int address, int count) {
+        if (wide) {
+            System.arraycopy(source, index, wideWords, address, count);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            narrowWords[address + i] = narrowWord(source[index + i]);
+        }
     }
 
     private void setWord(int address, long word) {
