@@ -106,14 +106,25 @@ removeRow(row);
                 count += Long.SIZE;
                 continue;
             }
-            if (words[index] != 0) {
-Lanes.compressInts(words[index], ALL_ROWS, index * Long.SIZE, rows, count);
+            long bits = words[index];
+for (int next = count; bits != 0; next += 8) {
+bits = listFourRows(listFourRows(bits, index, rows, next), index, rows, next + 4);
 }
 count += Long.bitCount(words[index]);
         }
     }
 
-    /** Returns a bit for each of 64 rows that is marked. */
+    /** Lists the four lowest of {@code bits}, and returns the others. Listing absent bits is cheaper than a branch. */
+private static long listFourRows(long bits, int wordIndex, int[] rows, int first) {
+long remainingBits = bits;
+for (int i = 0; i < 4; i++) {
+rows[first + i] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(remainingBits);
+remainingBits &= remainingBits - 1;
+}
+return remainingBits;
+}
+
+/** Returns a bit for each of 64 rows that is marked. */
     private static long packMarks(byte[] marks, int start) {
         long bits = 0;
         for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.Lanes;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -144,12 +143,8 @@ return total;
 
 /** Writes the sign bit of each center to {@code mask}, from {@code firstRow}, which is a multiple of 64. */
 void packSigns(int firstRow, long[] mask) {
-int fullCount = count & -Long.SIZE;
-for (int i = 0; i < fullCount; i += Long.SIZE) {
-mask[(firstRow + i) >>> 6] = Lanes.packSigns(centers, i);
-}
 long bits = 0;
-for (int i = count - 1; i >= fullCount; i--) {
+for (int i = count - 1; i >= 0; i--) {
 bits = (bits << 1) + (Double.doubleToRawLongBits(centers[i]) >>> 63);
 mask[(firstRow + i) >>> 6] = bits;
 }

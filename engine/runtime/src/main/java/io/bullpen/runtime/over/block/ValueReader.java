@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over.block;
 
-import io.bullpen.runtime.Lanes;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchScope;
@@ -44,13 +43,8 @@ public final class ValueReader {
         if (origin.readRowCount() == origin.getScope().getRowCount()) {
             target.reset(rowCount, shared.values.isWide());
             target.copyValues(shared.values, input.getFirstSourceRow(), 0, rowCount);
-        } else if (rowCount == origin.readRowCount()) {
-target.reset(rowCount, shared.values.isWide());
-int originCount = origin.getScope().getRowCount();
-Lanes.compressColumn(origin.readMask(), originCount, shared.values.getWords(), target.getWords());
-Lanes.compressColumn(origin.readMask(), target.isWide() ? originCount : 0, shared.values.getLeadingWords(), target.getLeadingWords());
-} else {
-target.gatherValues(shared.values, origin.readRows(), input.getFirstSourceRow(), rowCount);
+        } else {
+            target.gatherValues(shared.values, origin.readRows(), input.getFirstSourceRow(), rowCount);
         }
         return shared.bounds;
     }
