@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 
 /** A subset of a batch. Row r is bit r % 64 of word r / 64, and the last word has no bit beyond the batch. */
 public final class RowMask {
+    private static final long[] FALSE_VALUES = new long[Long.SIZE];
     private static final int[] ALL_ROWS =
             IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
@@ -30,45 +31,32 @@ public final class RowMask {
         return wordCount;
     }
 
-    /** Returns the words for a batch of {@code rowCount} rows, all of which the caller must write. */
-public long[] reset(int rowCount) {
-wordCount = countWords(rowCount);
-return words;
-}
-
-public void selectAll(int rowCount) {
-Arrays.fill(reset(rowCount), 0, wordCount, -1);
+    public void selectAll(int rowCount) {
+        wordCount = countWords(rowCount);
+        Arrays.fill(words, 0, wordCount, -1);
         words[wordCount - 1] >>>= -rowCount;
     }
 
     /** Selects the rows in which the BOOLEAN column {@code conditions} is TRUE. */
-public void selectTrue(Vector conditions, int rowCount) {
-reset(rowCount);
-long[] values = conditions.getWords();
-long bits = 0;
-for (int row = rowCount - 1; row >= 0; row--) {
-bits = (bits << 1) + (values[row] & 1);
-words[row >>> 6] = bits;
-}
-removeMarkedRows(conditions, rowCount);
-}
-
-/** Removes the rows in which {@code column} is NULL or an error. */
-public void removeMarkedRows(Vector column, int rowCount) {
-if (!column.hasMarks()) {
-return;
-}
-byte[] marks = column.useMarks();
-int fullWordCount = rowCount / Long.SIZE;
-for (int index = 0; index < fullWordCount; index++) {
-words[index] &= words[index] == 0 ? 0 : ~packMarks(marks, index * Long.SIZE);
-}
-for (int row = fullWordCount * Long.SIZE; row < rowCount; row++) {
-if (marks[row] != Vector.PRESENT) {
-removeRow(row);
-}
-}
-}
+    public void selectTrue(Vector conditions, int rowCount) {
+        wordCount = countWords(rowCount);
+        long[] values = conditions.getWords();
+        byte[] marks = conditions.hasMarks() ? conditions.useMarks() : null;
+        int row = 0;
+        for (; row + Long.SIZE <= rowCount; row += Long.SIZE) {
+            // Most words of an alert are empty, which one vectorized comparison shows.
+            boolean empty = Arrays.equals(values, row, row + Long.SIZE, FALSE_VALUES, 0, Long.SIZE);
+            words[row / Long.SIZE] =
+                    empty ? 0 : packLowBits(values, row) & (marks == null ? -1 : ~packMarks(marks, row));
+        }
+        if (row < rowCount) {
+            long bits = 0;
+            for (; row < rowCount; row++) {
+                bits |= conditions.getMark(row) == Vector.PRESENT ? values[row] << row : 0;
+            }
+            words[wordCount - 1] = bits;
+        }
+    }
 
     public void copyFrom(long[] source, int rowCount) {
         wordCount = countWords(rowCount);
@@ -124,7 +112,19 @@ remainingBits &= remainingBits - 1;
 return remainingBits;
 }
 
-/** Returns a bit for each of 64 rows that is marked. */
+private static long packLowBits(long[] values, int start) {
+        long bits = 0;
+        for (int row = start + Long.SIZE - 4; row >= start; row -= 4) {
+            bits = (bits << 4)
+                    | (values[row] & 1)
+                    | ((values[row + 1] & 1) << 1)
+                    | ((values[row + 2] & 1) << 2)
+                    | ((values[row + 3] & 1) << 3);
+        }
+        return bits;
+    }
+
+    /** Returns a bit for each of 64 rows that is marked. */
     private static long packMarks(byte[] marks, int start) {
         long bits = 0;
         for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.RowMask;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Decides an inequality by interval arithmetic on doubles. It computes exact values only for the rows that are near the
  * threshold or may be errors, so the result is the exact one.
  */
-final class EstimatedComparison implements ConditionReader {
+final class EstimatedComparison implements ColumnReader {
     private static final Set<ScalarFunction> FUNCTIONS = EnumSet.of(
             ScalarFunction.ADD,
             ScalarFunction.SUBTRACT,
@@ -40,8 +39,7 @@ final class EstimatedComparison implements ConditionReader {
     private final Call comparison;
     private final Supplier<Vector> resultBuffer;
     private final BufferPool.Borrower borrower;
-    private final Supplier<RowMask> maskBuffer;
-private final Supplier<int[]> rowBuffer;
+    private final Supplier<int[]> rowBuffer;
     private final Supplier<Vector> exactBuffer;
     private final List<Operand> operands = new ArrayList<>();
     private final Estimator lesserSide;
@@ -60,8 +58,7 @@ private final Supplier<int[]> rowBuffer;
         this.comparison = comparison;
         this.resultBuffer = resultBuffer;
         borrower = scope.getPool().createBorrower();
-        maskBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);
-rowBuffer = borrower.bindIndexArray();
+        rowBuffer = borrower.bindIndexArray();
         exactBuffer = borrower.bindVector(SqlType.BOOLEAN);
         boolean greater =
                 Objects.requireNonNull(Inequality.find(comparison.function())).greater();
@@ -80,60 +77,54 @@ rowBuffer = borrower.bindIndexArray();
     }
 
     @Override
-public Vector read() {
-RowMask trueRows = maskBuffer.get();
-Vector result = compareRows(trueRows);
-for (int row = 0; row < scope.getRowCount(); row++) {
-VectorRows.setBoolean(result, row, trueRows.containsRow(row));
-}
-borrower.returnBuffers();
-return result;
-}
+    public Vector read() {
+        int rowCount = scope.getRowCount();
+        Vector result = resultBuffer.get();
+        result.reset(rowCount);
+        for (Operand operand : operands) {
+            operand.beginBatch(result);
+        }
+        int undecidedCount = 0;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += ValueIntervals.CAPACITY) {
+            int count = Math.min(ValueIntervals.CAPACITY, rowCount - firstRow);
+            undecidedCount = decideRows(firstRow, count, result.getWords(), undecidedCount);
+        }
+        if (undecidedCount > 0) {
+            computeExactly(rowBuffer.get(), undecidedCount, result);
+        }
+        borrower.returnBuffers();
+        return result;
+    }
 
-@Override
-public boolean trySelectTrue(RowMask mask) {
-Vector marks = compareRows(mask);
-borrower.returnBuffers();
-mask.removeMarkedRows(marks, scope.getRowCount());
-return !marks.hasErrors(scope.getRowCount());
-}
+    /** Appends the undecided rows of a chunk to the {@code listedCount} in {@code rowBuffer}, and returns the total. */
+    private int decideRows(int firstRow, int count, long[] conditions, int listedCount) {
+        ValueIntervals differences = lesserSide.estimateRows(firstRow, count);
+        differences.add(greaterSide.estimateRows(firstRow, count), -1);
+        int[] undecidedRows = rowBuffer.get();
+        int undecidedCount = listedCount;
+        for (int i = 0; i < count; i++) {
+            double difference = differences.centers[i];
+            conditions[firstRow + i] = Double.doubleToRawLongBits(difference) >>> 63;
+            // The factor covers the rounding of the subtraction. NaN fails the comparison.
+            boolean decided = Math.abs(difference) > 1.01 * differences.radii[i];
+            if (!decided) {
+                undecidedRows[undecidedCount++] = firstRow + i;
+            }
+        }
+        return undecidedCount;
+    }
 
-/** Writes the conditions to {@code mask}, and returns a vector that has only their marks. */
-private Vector compareRows(RowMask mask) {
-int rowCount = scope.getRowCount();
-long[] conditions = mask.reset(rowCount);
-Vector result = resultBuffer.get();
-result.reset(rowCount);
-for (Operand operand : operands) {
-operand.beginBatch(result);
-}
-int undecidedCount = 0;
-for (int firstRow = 0; firstRow < rowCount; firstRow += ValueIntervals.CAPACITY) {
-int count = Math.min(ValueIntervals.CAPACITY, rowCount - firstRow);
-ValueIntervals lesser = lesserSide.estimateRows(firstRow, count);
-if (!lesser.tryCompareWith(greaterSide.estimateRows(firstRow, count))) {
-undecidedCount = lesser.listUndecidedRows(firstRow, rowBuffer.get(), undecidedCount);
-}
-lesser.packSigns(firstRow, conditions);
-}
-if (undecidedCount > 0) {
-computeExactly(rowBuffer.get(), undecidedCount, conditions, result);
-}
-return result;
-}
-
-private void computeExactly(int[] rows, int count, long[] conditions, Vector result) {
-if (exactEvaluator == null) {
-exactEvaluator = new SubsetEvaluator(scope, comparison);
-}
-Vector exact = exactBuffer.get();
-exactEvaluator.computeRows(rows, count, exact);
-for (int i = 0; i < count; i++) {
-int index = rows[i] / Long.SIZE;
-conditions[index] ^= (conditions[index] ^ (exact.getWords()[i] << rows[i])) & (1L << rows[i]);
-result.setMark(rows[i], exact.getMark(i));
-}
-}
+    private void computeExactly(int[] rows, int count, Vector result) {
+        if (exactEvaluator == null) {
+            exactEvaluator = new SubsetEvaluator(scope, comparison);
+        }
+        Vector exact = exactBuffer.get();
+        exactEvaluator.computeRows(rows, count, exact);
+        for (int i = 0; i < count; i++) {
+            result.getWords()[rows[i]] = exact.getWords()[i];
+            result.setMark(rows[i], exact.getMark(i));
+        }
+    }
 
     private Estimator createEstimator(Expression expression) {
         if (expression instanceof Call call

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.expression;
 
-import io.bullpen.runtime.RowMask;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
@@ -10,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a tree of calls in one generated loop, or with a fallback for a batch that the loop cannot handle. */
-final class FusedExpression implements ConditionReader {
+final class FusedExpression implements ColumnReader {
     private final ExpressionScope scope;
     private final Fusion.Program program;
     private final OverflowCheck overflowCheck = new OverflowCheck();
@@ -20,8 +19,6 @@ final class FusedExpression implements ConditionReader {
     private final Supplier<Vector> resultSupplier;
     /** Generated on first use, because most subexpressions are bound only for the sake of a fallback. */
     private @Nullable WordLoop loop;
-
-private @Nullable WordLoop maskLoop;
 
     FusedExpression(ExpressionScope scope, Call call, ColumnReader fallback, Supplier<Vector> resultSupplier) {
         this.scope = scope;
@@ -34,7 +31,14 @@ private @Nullable WordLoop maskLoop;
 
     @Override
     public Vector read() {
-        if (!tryReadInputs()) {
+        Vector[] columns = inputs.readVectors();
+        for (int i = 0; i < columns.length; i++) {
+            if (columns[i].isWide() || (columns[i].hasMarks() && !program.strict())) {
+                return fallback.read();
+            }
+            inputWords[i] = columns[i].getWords();
+        }
+        if (!overflowCheck.isSafe(program.bound())) {
             return fallback.read();
         }
         if (loop == null) {
@@ -44,38 +48,7 @@ private @Nullable WordLoop maskLoop;
         Vector result = resultSupplier.get();
         result.reset(rowCount);
         loop.computeRows(inputWords, program.parameters(), result.getWords(), rowCount);
-        VectorRows.mergeMarks(inputs.readVectors(), rowCount, result);
+        VectorRows.mergeMarks(columns, rowCount, result);
         return result;
     }
-
-@Override
-public boolean trySelectTrue(RowMask mask) {
-if (!tryReadInputs()) {
-return fallback instanceof ConditionReader condition && condition.trySelectTrue(mask);
-}
-int rowCount = scope.getRowCount();
-if (inputs.hasErrors(rowCount)) {
-return false;
-}
-if (maskLoop == null) {
-maskLoop = LoopGenerator.getLoop(new Shape.Mask(program.shape()));
-}
-maskLoop.computeRows(inputWords, program.parameters(), mask.reset(rowCount), rowCount);
-for (Vector column : inputs.readVectors()) {
-mask.removeMarkedRows(column, rowCount);
-}
-return true;
-}
-
-/** Returns false if the current batch needs the fallback. */
-private boolean tryReadInputs() {
-Vector[] columns = inputs.readVectors();
-for (int i = 0; i < columns.length; i++) {
-if (columns[i].isWide() || (columns[i].hasMarks() && !program.strict())) {
-return false;
-}
-inputWords[i] = columns[i].getWords();
-}
-return overflowCheck.isSafe(program.bound());
-}
 }

@@ -26,7 +26,7 @@ import java.util.Map;
  */
 final class LoopGenerator {
     private static final GeneratedClasses<Shape, WordLoop> LOOPS = new GeneratedClasses<>(
-            MethodHandles.lookup(), WordLoop.class, (code, shape) -> new LoopGenerator(code).emitMethod(shape));
+            MethodHandles.lookup(), WordLoop.class, (code, shape) -> new LoopGenerator(code).emitLoop(shape));
 
     private static final ClassDesc FUNCTIONS_CLASS = ClassDesc.of(WordFunctions.class.getName());
     private static final MethodTypeDesc FUNCTION_TYPE = MethodTypeDesc.of(CD_long, CD_long, CD_long);
@@ -50,32 +50,9 @@ final class LoopGenerator {
         return LOOPS.getInstance(shape);
     }
 
-    private void emitMethod(Shape shape) {
-emitLocals(shape);
-if (shape instanceof Shape.Mask) {
-emitMaskLoop(shape);
-} else {
-emitWordLoop(shape);
-}
-}
-
-/** The rows descend, so the last store to each word has its first row in bit 0, and the loop needs no branch. */
-private void emitMaskLoop(Shape shape) {
-int bitsSlot = code.allocateLocal(TypeKind.LONG);
-code.lconst_0().lstore(bitsSlot).iload(ROW_COUNT_SLOT).istore(rowSlot);
-Label start = code.newBoundLabel();
-Label end = code.newLabel();
-code.iinc(rowSlot, -1).iload(rowSlot).iflt(end);
-code.lload(bitsSlot).iconst_1().lshl();
-emitValue(shape);
-// The word of a marked row can have other bits.
-code.lconst_1().land().ladd().lstore(bitsSlot);
-code.aload(RESULTS_SLOT).iload(rowSlot).bipush(6).iushr().lload(bitsSlot).lastore().goto_(start);
-code.labelBinding(end).return_();
-}
-
-private void emitWordLoop(Shape shape) {
-code.iconst_0().istore(rowSlot);
+    private void emitLoop(Shape shape) {
+        emitLocals(shape);
+        code.iconst_0().istore(rowSlot);
         Label start = code.newBoundLabel();
         Label end = code.newLabel();
         code.iload(rowSlot).iload(ROW_COUNT_SLOT).if_icmpge(end);
@@ -93,7 +70,6 @@ code.iconst_0().istore(rowSlot);
             case Shape.Parameter(int index) ->
                 code.aload(PARAMETERS_SLOT).loadConstant(index).laload().lstore(getSlot(shape, TypeKind.LONG));
             case Shape.Constant _ -> {}
-case Shape.Mask(Shape condition) -> emitLocals(condition);
             case Shape.Binary binary -> {
                 emitLocals(binary.left());
                 emitLocals(binary.right());
@@ -107,7 +83,6 @@ case Shape.Mask(Shape condition) -> emitLocals(condition);
                 code.aload(getSlot(shape, TypeKind.REFERENCE)).iload(rowSlot).laload();
             case Shape.Parameter _ -> code.lload(getSlot(shape, TypeKind.LONG));
             case Shape.Constant(long word) -> code.loadConstant(word);
-case Shape.Mask(Shape condition) -> emitValue(condition);
             case Shape.Binary binary -> {
                 emitValue(binary.left());
                 emitValue(binary.right());

@@ -83,7 +83,8 @@ final class ScopeColumn implements ColumnReader {
 
     @Override
     public @Nullable Estimates readEstimates() {
-        return columnBatchNumber == scope.getBatchNumber() || isDense() ? null : source.readEstimates();
+        boolean recentlyDense = dense && requestBatchNumber >= scope.getBatchNumber() - 1;
+return columnBatchNumber == scope.getBatchNumber() || recentlyDense ? null : source.readEstimates();
     }
 
     /** Notes that a consumer needs {@code count} rows, and returns true if it should read the whole column. */
@@ -110,12 +111,17 @@ final class ScopeColumn implements ColumnReader {
         subsetEvaluator.computeRows(rows, count, target);
     }
 
-    /** Returns the mask of the TRUE rows. */
+    /** Returns the mask of the TRUE rows. A column that was computed only for it is returned while it is in the cache. */
     long[] readTrueRows() {
         if (maskBatchNumber != scope.getBatchNumber()) {
-selectTrue(maskBuffer.get());
-maskBatchNumber = scope.getBatchNumber();
-}
+            boolean hasOtherReaders = columnBatchNumber == scope.getBatchNumber();
+            maskBuffer.get().selectTrue(read(), scope.getRowCount());
+            maskBatchNumber = scope.getBatchNumber();
+            if (!hasErrors() && !hasOtherReaders) {
+                columnBatchNumber = -1;
+                borrower.returnBuffers();
+            }
+        }
         return maskBuffer.get().getWords();
     }
 
@@ -135,24 +141,4 @@ maskBatchNumber = scope.getBatchNumber();
         }
         return bound;
     }
-
-/** Returns true if the consumers of this batch or the previous one needed the whole column. */
-private boolean isDense() {
-return dense && requestBatchNumber >= scope.getBatchNumber() - 1;
-}
-
-/** A column that was computed only for {@code mask} is returned while it is in the cache. */
-private void selectTrue(RowMask mask) {
-boolean hasOtherReaders = columnBatchNumber == scope.getBatchNumber();
-if (!hasOtherReaders && source instanceof ConditionReader condition && condition.trySelectTrue(mask)) {
-hasErrors = false;
-errorBatchNumber = scope.getBatchNumber();
-} else {
-mask.selectTrue(read(), scope.getRowCount());
-}
-if (!hasErrors() && !hasOtherReaders) {
-columnBatchNumber = -1;
-borrower.returnBuffers();
-}
-}
 }

@@ -13,7 +13,4 @@ sealed interface Shape {
 
     /** The result of an operation. */
     record Binary(WordOperation operation, Shape left, Shape right) implements Shape {}
-
-/** A whole loop that stores {@code condition} as one bit per row, in the layout of a row mask. */
-record Mask(Shape condition) implements Shape {}
 }

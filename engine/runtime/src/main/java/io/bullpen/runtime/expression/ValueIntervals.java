@@ -110,47 +110,7 @@ final class ValueIntervals {
         }
     }
 
-    /**
- * Replaces each center by its difference from that of {@code other}, and each radius by the gap between the two intervals.
- * Returns true if all gaps are positive, so that the signs of the centers decide every row.
- */
-boolean tryCompareWith(ValueIntervals other) {
-for (int i = 0; i < count; i++) {
-centers[i] -= other.centers[i];
-// The factor covers the rounding of the subtraction.
-radii[i] = Math.abs(centers[i]) - 1.01 * (radii[i] + other.radii[i]);
-}
-long signBits = 0;
-for (int i = 0; i < count; i++) {
-// The first term is negative for a gap of at most 0, and the second for NaN.
-long gapBits = Double.doubleToRawLongBits(radii[i]);
-signBits |= (gapBits - 1) | (gapBits + (1L << (Double.PRECISION - 1)));
-}
-return signBits >= 0;
-}
-
-/** Appends the rows without a positive gap to the {@code listedCount} in {@code rows}, and returns the total. */
-int listUndecidedRows(int firstRow, int[] rows, int listedCount) {
-int total = listedCount;
-for (int i = 0; i < count; i++) {
-boolean decided = radii[i] > 0;
-if (!decided) {
-rows[total++] = firstRow + i;
-}
-}
-return total;
-}
-
-/** Writes the sign bit of each center to {@code mask}, from {@code firstRow}, which is a multiple of 64. */
-void packSigns(int firstRow, long[] mask) {
-long bits = 0;
-for (int i = count - 1; i >= 0; i--) {
-bits = (bits << 1) + (Double.doubleToRawLongBits(centers[i]) >>> 63);
-mask[(firstRow + i) >>> 6] = bits;
-}
-}
-
-private void setRadii(double relativeError, double absoluteError) {
+    private void setRadii(double relativeError, double absoluteError) {
         for (int i = 0; i < count; i++) {
             radii[i] = Math.abs(centers[i]) * relativeError + absoluteError;
         }
