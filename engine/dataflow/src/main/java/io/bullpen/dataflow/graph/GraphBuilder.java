@@ -65,8 +65,7 @@ final class GraphBuilder {
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
-    private final Map<String, SenderFilters> senderFiltersByNodeId = new HashMap<>();
-private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
+    private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
 
     /** Is cleared after the build. The graph can refer to this builder, and would retain all of its predecessors. */
@@ -251,12 +250,8 @@ private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
             addSplitPane(node, pane, input, path);
             return;
         }
-        SenderFilters senderFilters = senderFiltersByNodeId.get(node.id());
-if (senderFilters != null) {
-senderFilters.addSender(node, guard, (rows, kept) -> createFilter(node, (PhysicalOperator.RowWise) node.operator(), rows, kept));
-}
-NodeOutput output = input.deriveOutput(node.operator());
-Operator operator = senderFilters != null ? senderFilters.createReceiver(node.id(), input, output.getScope()) : createOperator(node, input, output.getScope());
+        NodeOutput output = input.deriveOutput(node.operator());
+        Operator operator = createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
         if (!(operator instanceof ManagedOperator)) {
@@ -265,10 +260,6 @@ Operator operator = senderFilters != null ? senderFilters.createReceiver(node.id
         outputSharing.addOperator(node, input, operator, output);
 
         if (operator instanceof ExchangeOperator exchange) {
-SenderFilters filters = SenderFilters.tryCreate(plan, node, input);
-if (filters != null) {
-filters.getNodeIds().forEach(nodeId -> senderFiltersByNodeId.put(nodeId, filters));
-}
             if (exchange.hasSlices() && overInputIds.contains(node.id())) {
                 var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
@@ -322,11 +313,10 @@ filters.getNodeIds().forEach(nodeId -> senderFiltersByNodeId.put(nodeId, filters
         } else if (overInputIds.contains(node.id())) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputIds(), node.operator());
-            SenderFilters senderFilters = senderFiltersByNodeId.get(node.id());
-boundaryStages.addStatelessCopy(
+            boundaryStages.addStatelessCopy(
                     node,
                     otherInputIds.contains(node.id()),
-                    (input, downstream) -> senderFilters != null ? senderFilters.createReceiver(node.id(), input, downstream) : createOperator(copy, input, downstream));
+                    (input, downstream) -> createOperator(copy, input, downstream));
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }
@@ -358,7 +348,7 @@ boundaryStages.addStatelessCopy(
         };
     }
 
-    private FilterOperator createFilter(
+    private Operator createFilter(
             PhysicalNode node, PhysicalOperator.RowWise plan, NodeOutput input, ExpressionScope output) {
         ExpressionScope scope = input.getScope();
         return switch (plan) {

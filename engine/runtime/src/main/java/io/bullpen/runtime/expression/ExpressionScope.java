@@ -34,8 +34,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private final BufferPool.Borrower borrower;
     private final List<BufferPool.Borrower> activeBorrowers = new ArrayList<>();
     private final Map<Expression, ScopeColumn> columns = new HashMap<>();
-    private final Map<ColumnReference, Supplier<ColumnReader>> definedColumns = new HashMap<>();
-private final Map<Object, Object> sharedObjects = new HashMap<>();
+    private final Map<Object, Object> sharedObjects = new HashMap<>();
     private final Map<GroupKey, PredicateGroup> openGroups = new HashMap<>();
     private FilteredRows origin;
     private BatchConsumer[] consumers = {};
@@ -133,10 +132,10 @@ private final Map<Object, Object> sharedObjects = new HashMap<>();
         return bindColumn(expression);
     }
 
-    /** Adds a column that the source lacks. {@code readerFactory} runs only if the column is bound. */
-public void defineColumn(ColumnReference column, Supplier<ColumnReader> readerFactory) {
-definedColumns.putIfAbsent(column, readerFactory);
-}
+    /** Adds a column that the source lacks. */
+    public void defineColumn(ColumnReference column, ColumnReader reader) {
+        columns.putIfAbsent(column, new ScopeColumn(this, column, reader, pool.createBorrower()));
+    }
 
     /** Returns a filter that keeps the rows for which {@code predicate} is TRUE, and reports its errors. */
     public RowFilter bindPredicate(Expression predicate, RowErrorListener errorListener) {
@@ -248,7 +247,7 @@ definedColumns.putIfAbsent(column, readerFactory);
         return switch (expression) {
             case Literal literal -> new LiteralReader(this, literal);
             case Expression _ when !equals(origin.getScope()) -> new SelectedColumn(origin, expression, resultBuffer);
-            case ColumnReference column -> definedColumns.getOrDefault(column, () -> source.bind(column)).get();
+            case ColumnReference column -> source.bind(column);
             case Call call -> createCallReader(call, resultBuffer);
         };
     }

@@ -7,16 +7,25 @@ import io.bullpen.runtime.Runs;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
-/** Up to 64 predicates that one lookup decides. A row's <em>signature</em> has a bit for each predicate that is TRUE. */
+/**
+ * Up to 64 predicates that one lookup decides. A row's <em>signature</em> has a bit for each predicate that is TRUE, and
+ * transposing the signatures of 64 rows gives one word of every predicate's mask.
+ */
 abstract sealed class PredicateGroup permits MembershipPredicates, StringPredicates, ThresholdPredicates {
-    
-    private final SignatureMasks masks;
-private final Supplier<Boolean> hasSignatures;
-private int predicateCount;
+    final ExpressionScope scope;
+    private final Supplier<Masks> maskBuffer;
+    private final Supplier<Boolean> hasMasks;
+    private int predicateCount;
+
+    private static final class Masks {
+        final long[] signatures = new long[Long.SIZE];
+        final long[][] wordsByPredicate = new long[Long.SIZE][RowMask.countWords(Vector.BATCH_CAPACITY)];
+    }
 
     PredicateGroup(ExpressionScope scope) {
-        masks = new SignatureMasks(scope, this::computeSignatures);
-hasSignatures = scope.cachePerBatch(this::tryBeginBatch);
+        this.scope = scope;
+        maskBuffer = scope.getBorrower().bindBuffer(Masks.class, Masks::new);
+        hasMasks = scope.cachePerBatch(this::tryComputeMasks);
     }
 
     /** Adds the predicate of the next bit. */
@@ -25,8 +34,8 @@ hasSignatures = scope.cachePerBatch(this::tryBeginBatch);
     /** Returns false if the current batch needs each predicate's own filter, for example to report an error. */
     abstract boolean tryBeginBatch();
 
-    /** Is {@link SignatureMasks.Source#computeSignatures}. */
-abstract void computeSignatures(int firstRow, int count, long[] signatures);
+    /** Writes the signatures of {@code count} rows from {@code firstRow} to the start of {@code signatures}. */
+    abstract void computeSignatures(int firstRow, int count, long[] signatures);
 
     final boolean isFull() {
         return predicateCount == Long.SIZE;
@@ -39,8 +48,13 @@ abstract void computeSignatures(int firstRow, int count, long[] signatures);
     final RowFilter bindPredicate(Expression predicate, RowFilter fallback) {
         int index = predicateCount++;
         addPredicate(predicate, 1L << index);
-        RowFilter filter = masks.bindBit(index);
-return mask -> (hasSignatures.get() ? filter : fallback).filterRows(mask);
+        return mask -> {
+            if (hasMasks.get()) {
+                mask.intersectWith(maskBuffer.get().wordsByPredicate[index]);
+            } else {
+                fallback.filterRows(mask);
+            }
+        };
     }
 
     /** Completes {@link #computeSignatures} for predicates that are never TRUE where {@code operand} is NULL. */
@@ -53,4 +67,51 @@ return mask -> (hasSignatures.get() ? filter : fallback).filterRows(mask);
         }
     }
 
+    private boolean tryComputeMasks() {
+        if (!tryBeginBatch()) {
+            return false;
+        }
+        Masks masks = maskBuffer.get();
+        for (int firstRow = 0; firstRow < scope.getRowCount(); firstRow += Long.SIZE) {
+            int count = Math.min(Long.SIZE, scope.getRowCount() - firstRow);
+            computeSignatures(firstRow, count, masks.signatures);
+            Arrays.fill(masks.signatures, count, Long.SIZE, 0);
+            transposeBits(masks.signatures, predicateCount);
+            for (int index = 0; index < predicateCount; index++) {
+                masks.wordsByPredicate[index][firstRow / Long.SIZE] = masks.signatures[index];
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Transposes a 64 by 64 matrix by swapping ever smaller blocks across its diagonal. The words have no bit at or
+     * above {@code bitCount}, so only that many of them are results.
+     */
+    private static void transposeBits(long[] words, int bitCount) {
+        if (Runs.findRunEnd(words, 0, Long.SIZE) == Long.SIZE) {
+            long signature = words[0];
+            for (int index = 0; index < bitCount; index++) {
+                words[index] = -((signature >>> index) & 1);
+            }
+            return;
+        }
+        swapBlocks(words, bitCount, 32, 0x0000_0000_FFFF_FFFFL);
+        swapBlocks(words, bitCount, 16, 0x0000_FFFF_0000_FFFFL);
+        swapBlocks(words, bitCount, 8, 0x00FF_00FF_00FF_00FFL);
+        swapBlocks(words, bitCount, 4, 0x0F0F_0F0F_0F0F_0F0FL);
+        swapBlocks(words, bitCount, 2, 0x3333_3333_3333_3333L);
+        swapBlocks(words, bitCount, 1, 0x5555_5555_5555_5555L);
+    }
+
+    private static void swapBlocks(long[] words, int bitCount, int width, long lowBits) {
+        for (int start = 0; start < bitCount; start += 2 * width) {
+            for (int offset = 0; offset < width; offset++) {
+                int index = start + offset;
+                long difference = ((words[index] >>> width) ^ words[index + width]) & lowBits;
+                words[index] ^= difference << width;
+                words[index + width] ^= difference;
+            }
+        }
+    }
 }

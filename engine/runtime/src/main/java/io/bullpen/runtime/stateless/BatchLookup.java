@@ -1,6 +1,5 @@
 package io.bullpen.runtime.stateless;
 
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.data.Prefetcher;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -28,26 +27,21 @@ final class BatchLookup {
         final RowMask matchedRows = new RowMask();
     }
 
-    private BatchLookup(PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope scope) {
+    BatchLookup(PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope scope) {
         this.scope = scope;
         this.table = table;
         outer = join.outer();
         keyColumns = new BoundColumns(join.keys(), scope);
         Supplier<Matches> matchBuffer = scope.getBorrower().bindBuffer(Matches.class, Matches::new);
         matches = scope.cachePerBatch(() -> findMatches(matchBuffer.get()));
-}
-
-static BatchLookup shareIn(ExpressionScope scope, PhysicalOperator.LookupJoin join, LookupTable table) {
-return scope.share(join, () -> new BatchLookup(join, table, scope));
-}
-
-/** Adds the joined columns to {@code scope}. The keys are bound only if one of those columns is. */
-static void defineColumns(ExpressionScope scope, PhysicalOperator.LookupJoin join, LookupTable table) {
-for (int index = 0; index < join.columnNames().size(); index++) {
-Vector source = table.getColumn(index);
-scope.defineColumn(new ColumnReference(join.columnNames().get(index), source.getType()), () -> shareIn(scope, join, table).bindColumn(source));
-}
-}
+        for (int index = 0; index < join.columnNames().size(); index++) {
+            Vector source = table.getColumn(index);
+            Supplier<Vector> buffer = scope.getBorrower().bindVector(source.getType());
+            scope.defineColumn(
+                    new ColumnReference(join.columnNames().get(index), source.getType()),
+                    () -> gatherColumn(source, buffer.get()));
+        }
+    }
 
     long[] readMatchedRows() {
         return matches.get().matchedRows.getWords();
@@ -59,12 +53,7 @@ scope.defineColumn(new ColumnReference(join.columnNames().get(index), source.get
                 .collect(Collectors.joining("|"));
     }
 
-    private ColumnReader bindColumn(Vector source) {
-Supplier<Vector> buffer = scope.getBorrower().bindVector(source.getType());
-return () -> gatherColumn(source, buffer.get());
-}
-
-private Matches findMatches(Matches found) {
+    private Matches findMatches(Matches found) {
         int rowCount = scope.getRowCount();
         int[] tableRows = found.tableRows;
         table.findRows(keyColumns.readVectors(), rowCount, tableRows);

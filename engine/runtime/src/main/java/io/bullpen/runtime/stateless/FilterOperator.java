@@ -18,17 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class FilterOperator implements Operator {
     private final ExpressionScope output;
     private final BatchConsumer selector;
-    private final @Nullable Join join;
-
-private record Join(PhysicalOperator.LookupJoin plan, LookupTable table, @Nullable InnerJoinFilter innerFilter) {}
+    private final @Nullable InnerJoinFilter innerJoin;
 
     private FilterOperator(
             ExpressionScope input,
             ExpressionScope output,
             List<RowFilter> filters,
-            @Nullable Join join) {
+            @Nullable InnerJoinFilter innerJoin) {
         this.output = output;
-        this.join = join;
+        this.innerJoin = innerJoin;
         selector = output.selectRowsOf(input, filters);
     }
 
@@ -70,21 +68,14 @@ private record Join(PhysicalOperator.LookupJoin plan, LookupTable table, @Nullab
     public static FilterOperator ofJoin(
             PhysicalOperator.LookupJoin plan, LookupTable table, ExpressionScope input, ExpressionScope output) {
         ExpressionScope origin = input.getOriginScope();
-        BatchLookup.defineColumns(origin, plan, table);
-InnerJoinFilter filter = plan.outer() ? null : new InnerJoinFilter(plan.table().name(), BatchLookup.shareIn(origin, plan, table));
-        return new FilterOperator(input, output, filter == null ? List.of() : List.of(filter), new Join(plan, table, filter));
-}
-
-/** Returns the equivalent of this operator after an exchange, where {@code filter} selects the rows that this one kept. */
-public FilterOperator createReceiver(RowFilter filter, ExpressionScope input, ExpressionScope receiverOutput) {
-if (join != null) {
-BatchLookup.defineColumns(input.getOriginScope(), join.plan(), join.table());
-}
-return new FilterOperator(input, receiverOutput, List.of(filter), join);
-}
+        BatchLookup lookup = origin.share(plan, () -> new BatchLookup(plan, table, origin));
+        InnerJoinFilter filter =
+                plan.outer() ? null : new InnerJoinFilter(plan.table().name(), lookup);
+        return new FilterOperator(input, output, filter == null ? List.of() : List.of(filter), filter);
+    }
 
     public @Nullable InnerJoinFilter findInnerJoin() {
-        return join == null ? null : join.innerFilter();
+        return innerJoin;
     }
 
     @Override
