@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Presents consecutive rows of some columns as a batch, and copies them only if they are read in full. */
 public final class RowRange {
     private final BufferPool.Borrower borrower;
-    private final Supplier<int[]> rowBuffer;
+    
     private final Supplier<RowIndexes> rowIndexes;
     private int start;
     private int rowCount;
@@ -20,7 +20,7 @@ public final class RowRange {
 
     public RowRange(BufferPool pool) {
         borrower = pool.createBorrower();
-        rowBuffer = borrower.bindIndexArray();
+        
         rowIndexes = borrower.bindBuffer(RowIndexes.class, RowIndexes::new);
     }
 
@@ -41,61 +41,27 @@ public final class RowRange {
 
     /** Returns a reader of the rows of {@code column} that are being emitted. */
     public ColumnReader sliceColumn(ColumnReader column, SqlType type) {
-        return new SlicedColumn(column, borrower.bindVector(type));
+        return new SlicedColumn(column, type);
     }
 
-    private final class SlicedColumn implements ColumnReader {
-        private final ColumnReader source;
-        private final Supplier<Vector> buffer;
-        private final Supplier<EstimateBuffer> estimateBuffer =
-                borrower.bindBuffer(EstimateBuffer.class, EstimateBuffer::new);
-        private long copiedBatchNumber;
+private final class SlicedColumn extends MappedColumn {
+SlicedColumn(ColumnReader source, SqlType type) {
+super(source, type, borrower);
+}
 
-        SlicedColumn(ColumnReader source, Supplier<Vector> buffer) {
-            this.source = source;
-            this.buffer = buffer;
-        }
+@Override
+protected long getBatchNumber() {
+return batchNumber;
+}
 
-        @Override
-        public Vector read() {
-            if (start == 0) {
-                return source.read();
-            }
-            if (copiedBatchNumber != batchNumber) {
-                copiedBatchNumber = batchNumber;
-                buffer.get().reset(rowCount);
-buffer.get().appendRange(0, source.read(), start, rowCount);
-            }
-            return buffer.get();
-        }
+@Override
+protected int getRowCount() {
+return rowCount;
+}
 
-        @Override
-        public void gatherRows(int[] rows, int count, Vector target) {
-            int[] sourceRows = rowBuffer.get();
-            for (int i = 0; i < count; i++) {
-                sourceRows[i] = start + rows[i];
-            }
-            source.gatherRows(sourceRows, count, target);
-        }
-
-        @Override
-        public boolean canSkipRows() {
-            return true;
-        }
-
-        @Override
-        public boolean canEstimate() {
-            return source.canEstimate();
-        }
-
-        @Override
-        public @Nullable Estimates readEstimates() {
-            Estimates estimates = source.readEstimates();
-            return estimates == null || start == 0
-                    ? estimates
-                    : estimateBuffer
-                            .get()
-                            .gatherRows(estimates, rowIndexes.get().listRows(start, rowCount), rowCount);
-        }
-    }
+@Override
+protected int @Nullable [] findSourceRows() {
+return start == 0 ? null : rowIndexes.get().listRows(start, rowCount);
+}
+}
 }
