@@ -65,10 +65,10 @@ public final class Decimals {
         } else if (digits > 0 && canShift(high, low, digits)) {
             storeChecked(shiftHigh(high, low, digits), shiftLow(low, digits), target, row);
         } else if (digits < 0 && -digits <= MAX_WORD_DIGITS) {
-storeQuotient(high, low, 0, POWER_LOW_WORDS[-digits], target, row);
-} else {
-divide(high, low, scale, 0, 1, 0, target, row);
-}
+            storeQuotient(high, low, 0, POWER_LOW_WORDS[-digits], target, row);
+        } else {
+            divide(high, low, scale, 0, 1, 0, target, row);
+        }
     }
 
     public static void add(

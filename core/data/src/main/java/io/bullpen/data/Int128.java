@@ -67,11 +67,11 @@ public final class Int128 {
 
     /** Performs unsigned long division in base 2^32. Requires that {@code high} is below {@code divisor}. */
     private static long divideByWord(long high, long low, long divisor) {
-if (divisor == (int) divisor && divisor > 0) {
-long upperPart = (high << 32) | (low >>> 32);
-long upperDigit = upperPart / divisor;
-return (upperDigit << 32) + (((upperPart - upperDigit * divisor) << 32) | (low & LOW_HALF)) / divisor;
-}
+        if (divisor == (int) divisor && divisor > 0) {
+            long upperPart = (high << 32) | (low >>> 32);
+            long upperDigit = upperPart / divisor;
+            return (upperDigit << 32) + (((upperPart - upperDigit * divisor) << 32) | (low & LOW_HALF)) / divisor;
+        }
         int shift = Long.numberOfLeadingZeros(divisor);
         long normalized = divisor << shift;
         long leading = shiftHigh(high, low, shift);

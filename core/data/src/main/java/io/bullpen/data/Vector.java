@@ -195,30 +195,30 @@ public final class Vector {
         gatherWords(source.words, rows, count, words, firstRow);
         appendMarks(firstRow, source, rows, count);
         if (source.wide) {
-boolean wasWide = wide;
-gatherWords(source.highWords, rows, count, useHighBits(), firstRow);
-wide = wasWide || hasHighBits(firstRow, firstRow + count);
-}
-}
+            boolean wasWide = wide;
+            gatherWords(source.highWords, rows, count, useHighBits(), firstRow);
+            wide = wasWide || hasHighBits(firstRow, firstRow + count);
+        }
+    }
 
-/** Replaces the contents with the first {@code count} rows of {@code source}. */
-public void copyFrom(Vector source, int count) {
-reset(count);
-appendRange(0, source, 0, count);
-}
+    /** Replaces the contents with the first {@code count} rows of {@code source}. */
+    public void copyFrom(Vector source, int count) {
+        reset(count);
+        appendRange(0, source, 0, count);
+    }
 
-/** Is {@link #append} for {@code count} consecutive rows from {@code firstSourceRow}. */
-public void appendRange(int firstRow, Vector source, int firstSourceRow, int count) {
-ensureCapacity(firstRow + count);
-dictionary = source.dictionary;
-System.arraycopy(source.words, firstSourceRow, words, firstRow, count);
-if (source.marked) {
-System.arraycopy(source.marks, firstSourceRow, useMarks(), firstRow, count);
-}
-if (source.wide) {
-System.arraycopy(source.highWords, firstSourceRow, useHighBits(), firstRow, count);
-}
-}
+    /** Is {@link #append} for {@code count} consecutive rows from {@code firstSourceRow}. */
+    public void appendRange(int firstRow, Vector source, int firstSourceRow, int count) {
+        ensureCapacity(firstRow + count);
+        dictionary = source.dictionary;
+        System.arraycopy(source.words, firstSourceRow, words, firstRow, count);
+        if (source.marked) {
+            System.arraycopy(source.marks, firstSourceRow, useMarks(), firstRow, count);
+        }
+        if (source.wide) {
+            System.arraycopy(source.highWords, firstSourceRow, useHighBits(), firstRow, count);
+        }
+    }
 
     /** Is {@link #append} for the marks alone. The vector must have room for the rows. */
     public void appendMarks(int firstRow, Vector source, int[] rows, int count) {
@@ -268,26 +268,26 @@ System.arraycopy(source.highWords, firstSourceRow, useHighBits(), firstRow, coun
         }
     }
 
-private long[] useHighBits() {
-if (highWords.length < words.length) {
-highWords = new long[words.length];
-}
-wide = true;
-return highWords;
-}
+    private long[] useHighBits() {
+        if (highWords.length < words.length) {
+            highWords = new long[words.length];
+        }
+        wide = true;
+        return highWords;
+    }
 
-private boolean hasHighBits(int startRow, int endRow) {
-for (int row = startRow; row < endRow; row++) {
-if (highWords[row] != 0) {
-return true;
-}
-}
-return false;
-}
+    private boolean hasHighBits(int startRow, int endRow) {
+        for (int row = startRow; row < endRow; row++) {
+            if (highWords[row] != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private static void gatherWords(long[] source, int[] rows, int count, long[] target, int firstIndex) {
-for (int i = 0; i < count; i++) {
-target[firstIndex + i] = source[rows[i]];
-}
-}
+    private static void gatherWords(long[] source, int[] rows, int count, long[] target, int firstIndex) {
+        for (int i = 0; i < count; i++) {
+            target[firstIndex + i] = source[rows[i]];
+        }
+    }
 }

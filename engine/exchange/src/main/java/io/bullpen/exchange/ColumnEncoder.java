@@ -70,8 +70,8 @@ final class ColumnEncoder {
         }
         if (rows.isWide()) {
             long[] unpacked = new long[rowCount];
-Arrays.setAll(unpacked, rows::getHighWord);
-highWords.packWords(unpacked, rowCount, order, count);
+            Arrays.setAll(unpacked, rows::getHighWord);
+            highWords.packWords(unpacked, rowCount, order, count);
         }
     }
 

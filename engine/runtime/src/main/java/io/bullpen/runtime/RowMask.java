@@ -95,24 +95,24 @@ public final class RowMask {
                 continue;
             }
             long bits = words[index];
-for (int next = count; bits != 0; next += 8) {
-bits = listFourRows(listFourRows(bits, index, rows, next), index, rows, next + 4);
-}
-count += Long.bitCount(words[index]);
+            for (int next = count; bits != 0; next += 8) {
+                bits = listFourRows(listFourRows(bits, index, rows, next), index, rows, next + 4);
+            }
+            count += Long.bitCount(words[index]);
         }
     }
 
     /** Lists the four lowest of {@code bits}, and returns the others. Listing absent bits is cheaper than a branch. */
-private static long listFourRows(long bits, int wordIndex, int[] rows, int first) {
-long remainingBits = bits;
-for (int i = 0; i < 4; i++) {
-rows[first + i] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(remainingBits);
-remainingBits &= remainingBits - 1;
-}
-return remainingBits;
-}
+    private static long listFourRows(long bits, int wordIndex, int[] rows, int first) {
+        long remainingBits = bits;
+        for (int i = 0; i < 4; i++) {
+            rows[first + i] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(remainingBits);
+            remainingBits &= remainingBits - 1;
+        }
+        return remainingBits;
+    }
 
-private static long packLowBits(long[] values, int start) {
+    private static long packLowBits(long[] values, int start) {
         long bits = 0;
         for (int row = start + Long.SIZE - 4; row >= start; row -= 4) {
             bits = (bits << 4)

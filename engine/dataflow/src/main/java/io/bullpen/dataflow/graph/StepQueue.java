@@ -6,7 +6,6 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

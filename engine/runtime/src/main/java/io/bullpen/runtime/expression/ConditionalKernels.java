@@ -4,7 +4,6 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.functions.Kernel;
-import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
 
 /** Three-valued logic, and the functions that may ignore a NULL or an error in an argument. */

@@ -84,7 +84,7 @@ final class ScopeColumn implements ColumnReader {
     @Override
     public @Nullable Estimates readEstimates() {
         boolean recentlyDense = dense && requestBatchNumber >= scope.getBatchNumber() - 1;
-return columnBatchNumber == scope.getBatchNumber() || recentlyDense ? null : source.readEstimates();
+        return columnBatchNumber == scope.getBatchNumber() || recentlyDense ? null : source.readEstimates();
     }
 
     /** Notes that a consumer needs {@code count} rows, and returns true if it should read the whole column. */

@@ -4,7 +4,6 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.RowMask;
 import java.util.function.Supplier;
 
 /** Computes the exact value of a call for some rows of a batch, from those rows of its columns alone. */

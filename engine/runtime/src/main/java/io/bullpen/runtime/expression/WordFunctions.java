@@ -87,9 +87,9 @@ final class WordFunctions {
     }
 
     /** Doubles are finite and never -0.0, so their difference is negative exactly if {@code left} is less. */
-static long isLessDouble(long left, long right) {
-return Double.doubleToRawLongBits(Double.longBitsToDouble(left) - Double.longBitsToDouble(right)) >>> 63;
-}
+    static long isLessDouble(long left, long right) {
+        return Double.doubleToRawLongBits(Double.longBitsToDouble(left) - Double.longBitsToDouble(right)) >>> 63;
+    }
 
     /** Returns a word that is ordered as the double with the given {@code bits}. */
     static long toOrderedWord(long bits) {

@@ -6,7 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.runtime.over.NamedSections;
+import io.bullpen.runtime.state.NamedSections;
 import io.bullpen.runtime.state.StringInterner;
 import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

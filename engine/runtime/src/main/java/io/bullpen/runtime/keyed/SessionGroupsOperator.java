@@ -11,7 +11,7 @@ import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.over.NamedSections;
+import io.bullpen.runtime.state.NamedSections;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
 import io.bullpen.runtime.window.aggregate.GroupedRows;

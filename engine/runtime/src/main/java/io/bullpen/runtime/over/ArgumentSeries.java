@@ -22,6 +22,7 @@ import io.bullpen.runtime.over.history.HistoryCodec;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.runtime.state.NamedSections;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -10,6 +10,7 @@ import io.bullpen.runtime.over.frame.TimeRanges;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.runtime.state.NamedSections;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;

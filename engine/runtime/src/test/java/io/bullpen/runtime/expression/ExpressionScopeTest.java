@@ -113,8 +113,8 @@ class ExpressionScopeTest {
                 mask.selectAll(rows.length);
                 selectors.get(i).filterRows(mask);
                 int[] selectedRows = new int[Vector.BATCH_CAPACITY];
-mask.listRows(selectedRows);
-Arrays.stream(selectedRows, 0, mask.countRows()).forEach(row -> outcomes.put(row, true));
+                mask.listRows(selectedRows);
+                Arrays.stream(selectedRows, 0, mask.countRows()).forEach(row -> outcomes.put(row, true));
                 for (int row = 0; row < rows.length; row++) {
                     assertThat(outcomes.getOrDefault(row, false))
                             .as("%s", predicates.get(i))

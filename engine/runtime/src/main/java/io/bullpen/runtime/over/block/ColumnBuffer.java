@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 public final class ColumnBuffer implements ColumnReader {
     private final Vector vector;
     private final StringInterner interner = new StringInterner();
-    
+
     private int[] codes = {};
 
     public ColumnBuffer(SqlType type) {

@@ -5,14 +5,13 @@ import io.bullpen.data.Vector;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.Estimates;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents consecutive rows of some columns as a batch, and copies them only if they are read in full. */
 public final class RowRange {
     private final BufferPool.Borrower borrower;
-    
+
     private final Supplier<RowIndexes> rowIndexes;
     private int start;
     private int rowCount;
@@ -20,7 +19,7 @@ public final class RowRange {
 
     public RowRange(BufferPool pool) {
         borrower = pool.createBorrower();
-        
+
         rowIndexes = borrower.bindBuffer(RowIndexes.class, RowIndexes::new);
     }
 
@@ -44,24 +43,24 @@ public final class RowRange {
         return new SlicedColumn(column, type);
     }
 
-private final class SlicedColumn extends MappedColumn {
-SlicedColumn(ColumnReader source, SqlType type) {
-super(source, type, borrower);
-}
+    private final class SlicedColumn extends MappedColumn {
+        SlicedColumn(ColumnReader source, SqlType type) {
+            super(source, type, borrower);
+        }
 
-@Override
-protected long getBatchNumber() {
-return batchNumber;
-}
+        @Override
+        protected long getBatchNumber() {
+            return batchNumber;
+        }
 
-@Override
-protected int getRowCount() {
-return rowCount;
-}
+        @Override
+        protected int getRowCount() {
+            return rowCount;
+        }
 
-@Override
-protected int @Nullable [] findSourceRows() {
-return start == 0 ? null : rowIndexes.get().listRows(start, rowCount);
-}
-}
+        @Override
+        protected int @Nullable [] findSourceRows() {
+            return start == 0 ? null : rowIndexes.get().listRows(start, rowCount);
+        }
+    }
 }

@@ -4,7 +4,6 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.over.block.KeyRuns;
-import io.bullpen.runtime.over.block.RowIndexes;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -23,7 +22,7 @@ final class RunResults {
     private int resultCount;
 
     private static final class Buffers {
-        
+
         /** For each added run, the index of a row's result minus that row. */
         int[] offsets = {};
 

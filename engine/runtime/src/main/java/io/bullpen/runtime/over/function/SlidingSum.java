@@ -197,8 +197,6 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-
-
     /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
     private void subtractLeavingValues(Frames frames, Scratch scratch, SumDigits changes) {
         scratch.leavingEnds = IntArrays.grow(scratch.leavingEnds, rowCount, 0);

@@ -23,8 +23,8 @@ public final class RingEntries {
     private int[] addresses = {};
     private int[] indexes = {};
     private int[] segmentLengths = {};
-private int segmentCount;
-private int count;
+    private int segmentCount;
+    private int count;
 
     /** Returns the number of words in all ranges. */
     public int getCount() {

@@ -11,7 +11,7 @@ final class RingLane {
     /** The hardware prefetches the rest of a longer segment. */
     private static final int MAX_PREFETCHED_WORDS = 512;
 
-private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
+    private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
 
     private int[] narrowWords = {};
     private long[] wideWords = {};
@@ -73,10 +73,10 @@ private static final int WIDE_WORDS_PER_CACHE_LINE = 8;
         int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[indexes[entry]] = getWord(addresses[entry]);
-}
-for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
-loadWords(addresses[segment], entries.getSegmentLength(segment), target, indexes[segment]);
-}
+        }
+        for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+            loadWords(addresses[segment], entries.getSegmentLength(segment), target, indexes[segment]);
+        }
     }
 
     /** Copies the words of the entries to consecutive elements of {@code target}. */
@@ -86,11 +86,11 @@ loadWords(addresses[segment], entries.getSegmentLength(segment), target, indexes
         int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             target[entry] = getWord(addresses[entry]);
-}
-for (int segment = 0, index = 0; segment < entries.getSegmentCount(); segment++) {
-loadWords(addresses[segment], entries.getSegmentLength(segment), target, index);
-index += entries.getSegmentLength(segment);
-}
+        }
+        for (int segment = 0, index = 0; segment < entries.getSegmentCount(); segment++) {
+            loadWords(addresses[segment], entries.getSegmentLength(segment), target, index);
+            index += entries.getSegmentLength(segment);
+        }
     }
 
     /** Copies the word at the index of each entry in {@code source} to its address. */
@@ -101,10 +101,10 @@ index += entries.getSegmentLength(segment);
         int entryCount = entries.getEntryCount();
         for (int entry = 0; entry < entryCount; entry++) {
             setWord(addresses[entry], source[indexes[entry]]);
-}
-for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
-storeWords(source, indexes[segment], addresses[segment], entries.getSegmentLength(segment));
-}
+        }
+        for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+            storeWords(source, indexes[segment], addresses[segment], entries.getSegmentLength(segment));
+        }
     }
 
     /** Loads every {@code stride}-th entry, or the segments, into the cache. Any other loop pays several times as much. */
@@ -113,13 +113,15 @@ storeWords(source, indexes[segment], addresses[segment], entries.getSegmentLengt
         long bits = 0;
         for (int entry = 0; entry < entries.getEntryCount(); entry += stride) {
             bits |= getStoredBits(addresses[entry]);
-}
-for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
-for (int i = Math.min(entries.getSegmentLength(segment), MAX_PREFETCHED_WORDS) - 1; i >= 0; i -= WIDE_WORDS_PER_CACHE_LINE) {
-bits |= getStoredBits(addresses[segment] + i);
-}
-bits |= getStoredBits(addresses[segment]);
-}
+        }
+        for (int segment = 0; segment < entries.getSegmentCount(); segment++) {
+            for (int i = Math.min(entries.getSegmentLength(segment), MAX_PREFETCHED_WORDS) - 1;
+                    i >= 0;
+                    i -= WIDE_WORDS_PER_CACHE_LINE) {
+                bits |= getStoredBits(addresses[segment] + i);
+            }
+            bits |= getStoredBits(addresses[segment]);
+        }
         prefetchedBits = bits;
     }
 

@@ -1,4 +1,4 @@
-package io.bullpen.runtime.over;
+package io.bullpen.runtime.state;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
