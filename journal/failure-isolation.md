@@ -67,3 +67,13 @@ after all restores, no node of a query that started before the cut may be new.
 A client retried a missing partition for 5 s, because brokers learn of a new topic one by one. But a writer uses only topics whose
 creation has waited for every broker, so 0.1 s of retries suffice. Dropping the deleted topic's rows inside the transaction would avoid
 the restart too. It was rejected, because a consumer that follows the query to its new topic would miss them.
+
+The coordinator also waited 0.6 s to see whether a worker had died. A failure that names a topic no longer waits.
+
+## Resuming a replacement
+
+In simulation seed 49, a query failed while a replacement with `'state' = 'empty'` had committed rows but no checkpoint. `RESUME`
+continued it with the old version's state, which gave other rows. It now replays the source from the replacement's own start.
+
+In seed 56, a successor without windows took over the rows of an open window, but skipped those below the failure's positions, which
+were in no result. The positions now stop applying once a version has completed them.

@@ -42,3 +42,9 @@ Their shares were not measured.
 A request quota differs from the byte quotas: its delay is at most a second however far it is exceeded, and refused fetches
 count towards it. A single reader with 0.05% was refused for five minutes, until the test was stopped. Readers now back off,
 and a process sends no probes while it sees that quota. Brokers count elapsed time, so a loaded machine makes it much tighter.
+
+## Sharing a fetch quota
+
+Seed 51804 fell three minutes behind, because all readers of a principal share the quota. Catch-up dataflows and the archive now pause for up to 16 s
+between fetches while it is exceeded, and a partition that is 1 s above the last step is not fetched.
+The fetch quota of that seed then passed in 82 s and 95 s, in two runs without a new generation. A request quota favors few large responses, so it triggers neither rule.

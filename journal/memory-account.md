@@ -77,15 +77,37 @@ Each is one run of `SmallHeapTest`, with two workers of 160 MiB and one thread, 
 | A one-day `HOP` by one second over 100 old records | a tenth of the keys verified |
 | Random seed 0 | verified; two `COUNT(DISTINCT)` queries failed at their limit; at most 81 MiB live |
 
+## An exhausted heap
+
+Each stress seed found another object that the account missed, so the account alone cannot keep a worker alive. A worker now survives
+`OutOfMemoryError`. A soft reference holds a reserve, which the collector frees before it fails any allocation, also on a network thread.
+A large task then sees that it is gone, and stops. The parallel collector can instead run full collections forever, so 20 in a row
+that leave the old generation full count as exhaustion too.
+
+The survivor of the kill still exhausted its heap, because its steps and read-ahead kept their size while indexes filled the heap.
+They now shrink with the account, and one worker of 160 MiB then finished with all the state and verified output, in one run of 344 s.
+
+## The cost of paging
+
+Mix 3 with 8 threads and 13 GiB began to page at 2.5 GB of state, and loading keys took 62% of the samples. Half of the live heap was
+outside the account. The table has the share of loading and eviction in one thread with an account of 380 MB, one run each.
+
+| change | share | kept |
+| --- | ---: | --- |
+| none | 74% | |
+| Pages in the operator's key order instead of hash order, and one decoder for all pages | 68% | yes |
+| Also weighting victims by their row rate | 65% | no |
+| Also loading a whole page when an eighth of it is needed | 64% | no |
+| Pages of 24 keys instead of 64, and less memory for partial aggregates | 54% | yes |
+
+An event took 22.8 instead of 25.2 µs, so paging is still about three times as costly as resident state. Most of the gain comes from paging later.
+`NewRatio=4` enlarges the old generation, and the main job ran at 409,000 and 407,000 events per CPU second with it, and 406,000 and 398,000 without.
+Mix 3 then finished 10 million events at 194,000 per second, including the cold start, with 4.2 GB of state and 15% of the samples in loading.
+That was one run on a shared machine. Its checkpoints took 6.4 s on average and at most 9.8 s, so the default interval now grows with their size.
+
 ## Still open
 
-- When one of two workers with 160 MiB stayed down, the survivor restored all 1.4 GB of state, and then ran out of memory while it
-  loaded evicted keys. The indexes had 26 MB, the reader 26 MB, and idle vectors about 17 MB. Once all state is evicted, nothing
-  else gives way; the reader's buffer and the row budget should follow the account too. The test now restarts the worker by default.
-- Only seed 0 of the random stress test has run since the last fixes. Seeds 1 to 3 lost workers before them.
-- The case with 289 queries was stopped after about 100 s, with both workers alive.
-
-- A pass over the pages of a window does not yield to other steps.
+- A pass over the pages of a window delays the queries of its own dataflow.
 - An exchange holds a whole step, so a very large window that feeds another fails its query.
 - 1,024 groups are serialized together. If they share many distinct strings, that block can exceed the reserved peak.
 - With a `RANGE` frame, all rows of one timestamp are one step.

@@ -25,8 +25,9 @@ emits only listed keywords and functions, and the H2 user can only select; H2 re
 - psql asks for policies and publications with lateral calls. Those tables are always empty, so a SELECT that has one in an
   inner join is replaced by an empty one with the same column names. The cost: a misspelled column there is no error.
 - `unnest` in a select list, with which clients read primary keys, becomes a join with a table of subscripts.
-- The query runs on its own thread, and is canceled when that thread has allocated 128 MiB. H2 checks for cancellation only
-  between rows, so planning and the computation of one huge value are not interrupted.
+- The query first ran on its own thread, and was canceled when that thread had allocated 128 MiB. But H2 checks for cancellation only
+  between rows, so planning or one huge value could exhaust the coordinator's heap. Limiting each operator would leave the planner. It
+  now runs in a child process with its own heap, which also replaced the polling, the limits of two functions and an interruptible matcher.
 
 ## Parameter types
 

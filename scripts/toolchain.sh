@@ -104,9 +104,9 @@ run_bullpen() {
     shift 2
     local command=${1:-} option_files=("@$options_directory/common.options")
     [[ " $* " != *" --help "* ]] || command=help
-    [[ ! $command =~ ^(coordinator|worker|broker)$ ]] || option_files+=("@$options_directory/node.options")
+    [[ ! $command =~ ^(coordinator|broker)$ ]] || option_files+=("@$options_directory/node.options")
     [[ ! $command =~ ^(worker|broker)$ ]] || option_files+=("@$options_directory/collector.options")
-    [[ $command != coordinator ]] || option_files+=("@$options_directory/coordinator.options")
+    [[ ! $command =~ ^(coordinator|worker)$ ]] || option_files+=("@$options_directory/$command.options")
     # The JVM decodes arguments and file names in the encoding of the locale, which no Java option overrides.
     export LC_ALL=C.UTF-8
     local class_path="$library_directory/*" plugin_directory=${BULLPEN_PLUGIN_DIRECTORY:-$BULLPEN_HOME/plugins}

@@ -257,6 +257,11 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public boolean isFetchQuotaExceeded() {
+        return health.isFetchQuotaExceeded();
+    }
+
+    @Override
     public RegistryTransport getRegistryTransport() {
         return registryTransport;
     }

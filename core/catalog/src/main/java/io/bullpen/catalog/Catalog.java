@@ -205,6 +205,17 @@ public record Catalog(
                 .orElse(Long.MIN_VALUE);
     }
 
+    /**
+     * Returns true if a predecessor of {@code version} has completed the output of {@code failure}. The positions then do not
+     * apply to {@code version}, whose output starts below them if it takes over the rows of an open window.
+     */
+    public boolean isCompletedBefore(QueryFailure failure, QueryEntry version) {
+        return QueryLineage.of(this, version).listWriters().stream()
+                .anyMatch(writer -> failure.lastVersionId() < writer.query().id()
+                        && writer.query().id() < version.query().id()
+                        && writer.endNanos() >= failure.computeEndNanos());
+    }
+
     public PlanEntry getPlan(int dataflowId) {
         return plans.getOrDefault(dataflowId, PlanEntry.createInitial(dataflowId));
     }

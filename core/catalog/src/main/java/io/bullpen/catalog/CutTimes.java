@@ -76,7 +76,7 @@ public final class CutTimes {
                 : Math.max(originNanos, timeNanos - historyNanos);
     }
 
-    private static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {
+    static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {
         return listWindows(old.query().plan()).equals(listWindows(newPlan));
     }
 

@@ -38,4 +38,17 @@ public record QueryLineage(List<QueryEntry> versions) {
                 .findFirst()
                 .orElse(versions.getFirst());
     }
+
+    /** Returns the last writer, with the output of the adjacent versions before it that have equal windows. */
+    public QueryEntry mergeLastWriters() {
+        QueryEntry merged = getLastWriter();
+        for (QueryEntry earlier : listWriters().reversed()) {
+            if (earlier.endNanos() == merged.outputStartNanos()
+                    && earlier.endNanos() <= merged.endNanos()
+                    && CutTimes.haveEqualWindows(earlier, merged.query().plan())) {
+                merged = merged.withOutputStart(Math.min(earlier.outputStartNanos(), earlier.endNanos()));
+            }
+        }
+        return merged;
+    }
 }

@@ -122,7 +122,7 @@ public final class Scope implements Scheduler, AutoCloseable {
         }
         try {
             action.run();
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | OutOfMemoryError failure) {
             fail(failure);
         }
     }

@@ -1,5 +1,6 @@
 package io.bullpen.exchange;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
@@ -43,6 +44,11 @@ final class ExchangeReceiver {
                 gatheredStepNumber = received.getStepNumber();
                 while (batches.size() < batchRows.size()) {
                     batches.add(new Vector(decoder.getRows().getType()));
+                }
+                // An unused vector would keep the strings of an earlier step.
+                if (decoder.getRows().getType().kind() == TypeKind.VARCHAR) {
+                    batches.forEach(
+                            batch -> batch.setDictionary(decoder.getRows().getDictionary()));
                 }
                 scratch = IntArrays.grow(scratch, received.getRowCount(), 0);
                 decoder.gatherBatches(batchRows, scratch, batches);

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchCommandTest {
     private static final String COMMAND =
@@ -24,6 +28,28 @@ class BenchCommandTest {
                         .children()
                         .filter(child -> child.info().commandLine().isPresent()))
                 .isEmpty();
+    }
+
+    /** Mix 3 has 500,000 keys, so its state exceeds this heap. */
+    @Test
+    @SmallHeapTest.Stress
+    @Timeout(900)
+    void finishesAMixWhoseStateMovesToDisk(@TempDir Path workloadDirectory) throws IOException, InterruptedException {
+        new ProcessCluster(workloadDirectory)
+                .startClient(List.of("python3", "../../workloads/generate_mix.py", "3", workloadDirectory.toString()))
+                .awaitResult()
+                .assertSuccess();
+
+        String command =
+                "bench --workload %s --preload --rate 100000 --duration 10s --workers 1 --threads 2 --worker-heap 1g --sample-queries 4 --json --base-port %d"
+                        .formatted(workloadDirectory, ProcessCluster.findBasePort());
+        String output = CommandResult.runCommand(command.split(" ")).assertSuccess();
+
+        assertThat(new ObjectMapper()
+                        .readTree(output)
+                        .at("/correctness/equals_reference")
+                        .asBoolean())
+                .isTrue();
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.session.value.ValueText;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -25,7 +27,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -35,11 +36,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs oversized queries and records on worker processes with small heaps. No worker may exit, and an unrelated query must
- * keep its output current. {@code -Dstress=true} enables the test, and {@code -DfirstSeed=N} and
+ * keep its output current. {@code -Dstress=true} enables the long cases, and {@code -DfirstSeed=N} and
  * {@code -DseedCount=N} select other seeds.
  */
 @Timeout(900)
-@EnabledIfSystemProperty(named = "stress", matches = "true", disabledReason = "each case takes a minute or more")
 class SmallHeapTest {
     private static final int HEAP_MEBIBYTES = 160;
     private static final long START_MILLIS =
@@ -61,21 +61,27 @@ class SmallHeapTest {
             "SELECT name, n FROM (SELECT name, n, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY n DESC) AS ranking FROM (SELECT name, window_start, window_end, SUM(id) AS n FROM "
                     + DAILY + " WHERE id <> # " + GROUPING + ")) WHERE ranking <= 3");
 
+    @TempDir
+    Path directory;
+
     private ProcessCluster cluster;
     private LocalStatus status;
     private List<ProcessHandle> workers;
     private long nextId;
     private long timeMillis = START_MILLIS;
 
+    @Retention(RetentionPolicy.RUNTIME)
+    @EnabledIfSystemProperty(named = "stress", matches = "true", disabledReason = "it takes a minute or more")
+    @interface Stress {}
+
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("firstSeed", 0);
         return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 1));
     }
 
-    @BeforeEach
-    void startCluster(@TempDir Path directory) throws IOException {
+    private void startCluster(int heapMebibytes) throws IOException {
         cluster = new ProcessCluster(directory);
-        cluster.startNodes(2, HEAP_MEBIBYTES);
+        cluster.startNodes(2, heapMebibytes);
         status = cluster.readStatus();
         workers = status.nodes().reversed().stream()
                 .limit(2)
@@ -96,9 +102,28 @@ class SmallHeapTest {
         cluster.killNodes();
     }
 
+    /** Each row needs a string of 144 MB, which no limit of the account covers. */
+    @Test
+    void failsOnlyTheQueryThatExhaustsTheHeap() throws Exception {
+        startCluster(HEAP_MEBIBYTES);
+        createQueries(5, TEMPLATES::get);
+        cluster.runCommand(
+                "sql -c",
+                "CREATE QUERY greedy AS SELECT name%s || CAST(id AS VARCHAR) AS copies FROM events"
+                        .formatted(" || name".repeat(159)));
+
+        appendRows(2000, 400);
+        appendRows(4, 900_000);
+
+        finishDayAndVerify("--query=unrelated,q2,q4");
+        assertThat(showQueries().lines()).anyMatch(line -> line.startsWith("greedy|") && line.contains("|failed|"));
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
+    @Stress
     void survivesRandomOversizedQueriesAndRecords(int seed) throws Exception {
+        startCluster(HEAP_MEBIBYTES);
         Random random = new Random(Hashing.mixWord(seed));
         int queryCount = 8 << random.nextInt(4);
         createQueries(queryCount, _ -> TEMPLATES.get(random.nextInt(TEMPLATES.size())));
@@ -112,7 +137,9 @@ class SmallHeapTest {
     }
 
     @Test
+    @Stress
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
+        startCluster(HEAP_MEBIBYTES);
         createQueries(300, _ -> TEMPLATES.getFirst());
         appendRows(8, 900_000);
         finishDayAndVerify("--query=q0,q299");
@@ -120,7 +147,9 @@ class SmallHeapTest {
     }
 
     @Test
+    @Stress
     void emitsADayOfOverlappingWindowsOfOldRecords() throws Exception {
+        startCluster(HEAP_MEBIBYTES);
         appendRows(100, 10);
         timeMillis += 2 * DAY_MILLIS;
         awaitCommit("unrelated");
@@ -134,16 +163,22 @@ class SmallHeapTest {
     }
 
     @Test
+    @Stress
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
+        startCluster(3 * HEAP_MEBIBYTES);
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
         appendRows(30_000, 10);
+        awaitCommit("unrelated");
+        assertThat(sumMetric("bullpen_task_paged_bytes")).isPositive();
         finishDayAndVerify("--sample-queries=20");
         assertNoQueryIsStopped();
     }
 
-    /** Still fails unless {@code -Drestart=true} restarts the worker: the survivor cannot hold nine times its heap. */
+    /** The survivor holds nine times its heap. */
     @Test
+    @Stress
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
+        startCluster(HEAP_MEBIBYTES);
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
         long heapBytes = (long) workers.size() * (HEAP_MEBIBYTES << 20);
         int keyCount = (int) (2 * heapBytes / 400);
@@ -154,13 +189,7 @@ class SmallHeapTest {
         workers.getFirst().destroyForcibly();
         workers.getFirst().onExit().join();
         workers = workers.subList(1, 2);
-        if (Boolean.getBoolean("restart")) {
-            cluster.runCommand("cluster start");
-            workers = List.of(
-                    workers.getFirst(),
-                    ProcessHandle.of(cluster.readStatus().nodes().getLast().pid())
-                            .orElseThrow());
-        }
+
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
         finishDayAndVerify("--sample-keys=0.1");

@@ -19,19 +19,12 @@ final class ReadCommands {
     private final Namespace namespace;
     private final SessionSettings settings;
     private final SelectCommands selects;
-    private final SystemCatalog systemCatalog;
 
-    ReadCommands(
-            ClusterControl control,
-            Namespace namespace,
-            SessionSettings settings,
-            SelectCommands selects,
-            SystemCatalog systemCatalog) {
+    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings, SelectCommands selects) {
         this.control = control;
         this.namespace = namespace;
         this.settings = settings;
         this.selects = selects;
-        this.systemCatalog = systemCatalog;
     }
 
     Execution prepareSelect(Statement.Select statement) {
@@ -41,8 +34,8 @@ final class ReadCommands {
         }
         SessionContext context = settings.createContext(control.getCatalog());
         return new Execution(
-                systemCatalog.describeColumns(sql, context),
-                () -> new Result.Rows(ResultCursor.of(systemCatalog.readRows(sql, context))));
+                SystemCatalog.describeColumns(sql, context),
+                () -> new Result.Rows(ResultCursor.of(SystemCatalog.readRows(sql, context))));
     }
 
     Execution prepareSubscribe(Statement.Subscribe statement) {

@@ -9,7 +9,6 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.session.change.CatalogEditor;
 import io.bullpen.session.change.SessionUser;
 import io.bullpen.session.lookup.GroupChooser;
-import io.bullpen.session.system.SystemCatalog;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,7 +21,6 @@ public final class SqlEngine implements SqlService {
     private final LogService log;
     private final InstantSource clock;
     private final boolean authenticated;
-    private final SystemCatalog systemCatalog = new SystemCatalog();
     private final ReadBudget readBudget =
             new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
 
@@ -57,11 +55,7 @@ public final class SqlEngine implements SqlService {
                 control,
                 settings,
                 new ReadCommands(
-                        control,
-                        namespace,
-                        settings,
-                        new SelectCommands(control, log, clock, readBudget, notices),
-                        systemCatalog),
+                        control, namespace, settings, new SelectCommands(control, log, clock, readBudget, notices)),
                 new WriteCommands(control, editor, sessionUser, notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);

@@ -78,6 +78,17 @@ class SystemTablesTest extends SessionFixture {
     }
 
     @Test
+    void limitsAValueThatGrowsInEachSubquery() throws InterruptedException {
+        String sql = "SELECT typname AS x FROM pg_type";
+        for (int depth = 0; depth < 8; depth++) {
+            sql = "SELECT max(x%s) AS x FROM (%s) t".formatted(" || x".repeat(9), sql);
+        }
+
+        assertFails(sql, SqlState.PROGRAM_LIMIT_EXCEEDED, "needs more than");
+        assertThat(queryRows("SELECT count(*) FROM pg_class")).containsExactly("2");
+    }
+
+    @Test
     void namesMissingObjects() {
         assertFails("SELECT missing FROM pg_class", SqlState.UNDEFINED_COLUMN, "missing");
         assertFails("SELECT * FROM information_schema.settings", SqlState.UNDEFINED_TABLE, "settings");

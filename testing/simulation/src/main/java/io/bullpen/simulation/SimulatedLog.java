@@ -240,10 +240,12 @@ public final class SimulatedLog {
         return getPartition(partition).readRecords(offset, Integer.MAX_VALUE);
     }
 
+    boolean hasQuota() {
+        return simulator.getElapsedMillis() < quotaEndMillis;
+    }
+
     int drawThrottleMillis() {
-        return simulator.getElapsedMillis() < quotaEndMillis
-                ? simulator.getRandom().nextInt(maxThrottleMillis)
-                : 0;
+        return hasQuota() ? simulator.getRandom().nextInt(maxThrottleMillis) : 0;
     }
 
     /** Only describes the retention in {@code configuration}; see {@link #setRetention}. */

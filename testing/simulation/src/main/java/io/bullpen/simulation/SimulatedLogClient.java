@@ -97,6 +97,11 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
+    public boolean isFetchQuotaExceeded() {
+        return log.hasQuota();
+    }
+
+    @Override
     public LogReader openReader(long maxThrottleMillis) {
         return new Reader(maxThrottleMillis);
     }

@@ -190,6 +190,10 @@ public final class BrokerClient implements AutoCloseable {
         }
     }
 
+    boolean isFetchQuotaExceeded() {
+        return health.isFetchQuotaExceeded();
+    }
+
     private void onResponse(BrokerCall call, ClientResponse outcome) {
         call.onResponse(outcome, timeoutDoublingCount < MAX_TIMEOUT_DOUBLINGS);
         int delayMillis = outcome.hasResponse() ? outcome.responseBody().throttleTimeMs() : 0;

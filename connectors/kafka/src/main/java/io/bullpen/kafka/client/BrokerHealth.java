@@ -29,6 +29,10 @@ public final class BrokerHealth {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
     private static final int THROTTLE_WARNING_INTERVAL_MILLIS = 60_000;
     private static final int REQUEST_QUOTA_MEMORY_MILLIS = 5000;
+
+    /** Exceeds the 11 s over which a broker measures a rate. */
+    private static final int FETCH_QUOTA_MEMORY_MILLIS = 15_000;
+
     private static final int FAILURE_MEMORY_MILLIS = 60_000;
     private static final int PROBE_INTERVAL_MILLIS = 250;
     private static final int PROBE_DURATION_MILLIS = 1000;
@@ -45,6 +49,7 @@ public final class BrokerHealth {
     private volatile Set<String> removedAddresses = Set.of();
     private volatile long probeEndMillis;
     private volatile long requestQuotaEndMillis = Long.MIN_VALUE;
+    private volatile long fetchQuotaEndMillis = Long.MIN_VALUE;
 
     public BrokerHealth(AdminClientConfig configuration) {
         this.configuration = configuration;
@@ -62,7 +67,9 @@ public final class BrokerHealth {
     synchronized void recordThrottle(BrokerCall call, int delayMillis) {
         long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
         ApiKeys request = call.getRequest().apiKey();
-        if (request != ApiKeys.FETCH && request != ApiKeys.PRODUCE) {
+        if (request == ApiKeys.FETCH) {
+            fetchQuotaEndMillis = Math.max(fetchQuotaEndMillis, nowMillis + delayMillis + FETCH_QUOTA_MEMORY_MILLIS);
+        } else if (request != ApiKeys.PRODUCE) {
             requestQuotaEndMillis = nowMillis + REQUEST_QUOTA_MEMORY_MILLIS;
         }
         if (nowMillis >= nextWarningMillisByRequest.getOrDefault(request, nowMillis)) {
@@ -73,6 +80,12 @@ public final class BrokerHealth {
                     request,
                     delayMillis);
         }
+    }
+
+    /** Returns true if fetches were recently delayed and other requests were not, which a request quota would delay too. */
+    public boolean isFetchQuotaExceeded() {
+        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        return nowMillis < fetchQuotaEndMillis && nowMillis - FETCH_QUOTA_MEMORY_MILLIS >= requestQuotaEndMillis;
     }
 
     synchronized boolean hasThrottled(ApiKeys request) {

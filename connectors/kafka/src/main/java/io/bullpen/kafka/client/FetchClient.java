@@ -125,7 +125,8 @@ public final class FetchClient {
                             .formatted(maxThrottleMillis),
                     null);
         }
-        maxResponseBytes = MIN_RESPONSE_BYTES;
+        // Under a request quota, few large responses get the furthest.
+        maxResponseBytes = session.getClient().isFetchQuotaExceeded() ? MIN_RESPONSE_BYTES : Integer.MAX_VALUE;
         refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
         if (refusalCount > MAX_REFUSALS_WITHOUT_BACKOFF) {
             // Refused requests count towards a request quota, whose delay is at most a second however high the rate is.

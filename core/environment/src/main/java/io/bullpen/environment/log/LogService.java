@@ -53,6 +53,9 @@ public interface LogService extends AutoCloseable {
     /** Returns a reader whose fetches fail once quotas have delayed them by more than {@code maxThrottleMillis} in all. */
     LogReader openReader(long maxThrottleMillis);
 
+    /** Returns true if a byte quota has recently delayed a fetch of any reader of this service. */
+    boolean isFetchQuotaExceeded();
+
     /** Returns the access to the schema registries of the topics. */
     RegistryTransport getRegistryTransport();
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -40,6 +41,14 @@ public final class RoutingLogService implements LogService {
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
         return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
+    }
+
+    @Override
+    public boolean isFetchQuotaExceeded() {
+        return home.isFetchQuotaExceeded()
+                || remotesByAddress.values().stream()
+                        .anyMatch(remote -> remote.state() == Future.State.SUCCESS
+                                && remote.resultNow().isFetchQuotaExceeded());
     }
 
     @Override

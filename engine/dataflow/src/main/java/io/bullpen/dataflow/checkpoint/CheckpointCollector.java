@@ -88,7 +88,7 @@ public final class CheckpointCollector {
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
 
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
-            timer.completeCheckpoint();
+            timer.completeCheckpoint(whole.byteCount() / checkpoint.countTasks());
             LOGGER.debug(
                     "checkpoint_time={} end={}",
                     TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),

@@ -45,18 +45,26 @@ final class CheckpointReader {
         this.topic = topic;
     }
 
-    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}. */
+    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}, and adds them to {@code taskStates}. */
     static CompletableFuture<StoredState> readTaskState(
-            LogService log, Scope scope, PageStore pages, String topic, Checkpoint checkpoint, int task) {
+            LogService log,
+            Scope scope,
+            PageStore pages,
+            String topic,
+            Checkpoint checkpoint,
+            int task,
+            List<StoredState> taskStates) {
         LogReader reader = log.openReader();
         // The scope outlives the reader, and must not keep its buffers.
         List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
         scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
         CheckpointReader files = new CheckpointReader(scope, pages, reader, topic);
-        return files.listFiles(checkpoint, task).thenCompose(files::readFiles).whenComplete((_, _) -> {
-            openReaders.clear();
-            reader.close();
-        });
+        return files.listFiles(checkpoint, task)
+                .thenCompose(listed -> files.readFiles(listed, taskStates))
+                .whenComplete((_, _) -> {
+                    openReaders.clear();
+                    reader.close();
+                });
     }
 
     private CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
@@ -78,13 +86,15 @@ final class CheckpointReader {
         throw new IllegalArgumentException("the checkpoint has no task " + task);
     }
 
-    private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files) {
+    private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files, List<StoredState> taskStates) {
         StoredState contents = new StoredState();
+        taskStates.add(contents);
         // Large files go straight to the disk, and leave the memory to the operators that restore them.
         boolean large =
                 files.stream().mapToLong(Checkpoint.StateFile::byteCount).sum()
                         > pages.getReservation().getThreadShareBytes() / 2;
-        Function<ByteSlice, Page> pageFactory = large ? pages::addColdPage : pages::addPage;
+        Function<ByteSlice, Page> pageFactory = bytes ->
+                StoredState.allocatePage(() -> large ? pages.addColdPage(bytes) : pages.addPage(bytes), taskStates);
         CompletableFuture<Void> previous = CompletableFuture.allOf();
         for (Checkpoint.StateFile file : files) {
             previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, pageFactory, contents)))

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,10 +97,17 @@ public final class CheckpointStore {
         String sourceTopic = context.host().getNamespace().getCheckpointTopic(dataflowId);
         int firstKeyGroup = KeyGroups.getFirst(context.id().index(), context.getTaskCount());
         int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
+        List<StoredState> taskStates = new CopyOnWriteArrayList<>();
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
                 .mapToObj(task -> CheckpointReader.readTaskState(
-                        context.host().getLog(), context.scope(), context.pages(), sourceTopic, checkpoint, task))
+                        context.host().getLog(),
+                        context.scope(),
+                        context.pages(),
+                        sourceTopic,
+                        checkpoint,
+                        task,
+                        taskStates))
                 .toList());
     }
 

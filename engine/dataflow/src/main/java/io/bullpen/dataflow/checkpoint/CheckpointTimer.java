@@ -5,11 +5,18 @@ import io.bullpen.environment.Scheduler;
 
 /** When and where the last checkpoint began. One checkpoint is open at a time. */
 public final class CheckpointTimer {
+    /** Writing a byte of state takes a task about 10 ns, so this rate takes 4% of its time. */
+    private static final long TASK_BYTES_PER_MILLI = 4000;
+
+    /** Bounds the replay of a recovery. */
+    private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 30_000;
+
     private final Scheduler clock;
     private Position position;
     private Position completePosition;
     private long openedMillis;
     private boolean open;
+    private long lastBytesPerTask;
 
     public CheckpointTimer(Scheduler clock, Position restoredPosition) {
         this.clock = clock;
@@ -47,7 +54,13 @@ public final class CheckpointTimer {
         openedMillis = clock.getElapsedMillis();
     }
 
-    public void completeCheckpoint() {
+    /** Returns the interval at which checkpoints of the last one's size cost little. */
+    public long getAffordableIntervalMillis() {
+        return Math.min(lastBytesPerTask / TASK_BYTES_PER_MILLI, MAX_AFFORDABLE_INTERVAL_MILLIS);
+    }
+
+    public void completeCheckpoint(long bytesPerTask) {
+        lastBytesPerTask = bytesPerTask;
         open = false;
         completePosition = position;
     }

@@ -21,15 +21,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The evicted keys of one operator, in pages of keys with adjacent hashes. A key is either in the operator or in one
- * page. Keys with equal hashes are loaded together, so keys are never compared.
+ * The evicted keys of one operator, in pages. A key is either in the operator or in one page. Keys with equal hashes are
+ * loaded together, so keys are never compared.
+ *
+ * <p>Pages keep the operator's order of keys, which is that of their first rows. Exchanges sort by that order too, so the keys of
+ * a page have similar frequencies, and return in the same batch.
  */
 final class ColdKeys {
     static final StatefulOperator.KeyFilter ALL_KEYS =
             (_, keyCount) -> IntStream.range(0, keyCount).toArray();
 
     /** Loading one key decodes its whole page, and each page costs {@link #PAGE_OVERHEAD_BYTES} of memory. */
-    private static final int MAX_PAGE_KEYS = 64;
+    private static final int MAX_PAGE_KEYS = 24;
 
     private static final int TARGET_PAGE_BYTES = 16 << 10;
     private static final long PAGE_OVERHEAD_BYTES = 100;
@@ -84,7 +87,7 @@ final class ColdKeys {
      * of the largest page.
      */
     long addKeys(StatefulOperator.KeyList keys, int[] indexes, long operatorBytes, long evictionNanos) {
-        long[] entries = sortByHash(keys, indexes);
+        long[] entries = hashKeys(keys, indexes);
         List<Page> written = new ArrayList<>();
         IntArrayList keyCounts = new IntArrayList();
         LongArrayList pendingNanos = new LongArrayList();
@@ -119,6 +122,7 @@ final class ColdKeys {
                 entries[next] = ColdKeyIndex.packPair(ColdKeyIndex.getHigh(entries[next]), number);
             }
         }
+        Arrays.sort(entries);
         index.addEntries(entries, earlierNumbers::get);
         return largestBytes;
     }
@@ -160,7 +164,11 @@ final class ColdKeys {
 
     /** Moves all keys to {@code target}, one page at a time. */
     void drainPages(PageConsumer target) {
-        for (int number : streamPageNumbers().toArray()) {
+        drainPages(Integer.MAX_VALUE, target);
+    }
+
+    void drainPages(int maxPageCount, PageConsumer target) {
+        for (int number : streamPageNumbers().limit(maxPageCount).toArray()) {
             drainPage(number, target);
         }
     }
@@ -188,8 +196,8 @@ final class ColdKeys {
         }
     }
 
-    /** Returns the pair (hash, index) of each key, sorted. */
-    private static long[] sortByHash(StatefulOperator.KeyList keys, int[] indexes) {
+    /** Returns the pair (hash, index) of each key. */
+    private static long[] hashKeys(StatefulOperator.KeyList keys, int[] indexes) {
         long[] entries = new long[indexes.length];
         long[] hashes = new long[Math.min(indexes.length, Vector.BATCH_CAPACITY)];
         for (int start = 0; start < indexes.length; start += hashes.length) {
@@ -199,7 +207,6 @@ final class ColdKeys {
                 entries[start + i] = ColdKeyIndex.packPair((int) hashes[i], batch[i]);
             }
         }
-        Arrays.sort(entries);
         return entries;
     }
 

@@ -22,6 +22,9 @@ final class GraphMemory {
     /** Partial aggregates pass the exchanges all at once, so they may use only this fraction of a thread's share. */
     private static final int PANE_DIVISOR = 4;
 
+    /** Replaces that fraction once state has been evicted, which costs more than emitting partial aggregates early. */
+    private static final int PAGING_PANE_DIVISOR = 16;
+
     /** This fraction of a thread's share stays resident even if the account is overdrawn, so that evictions stay rare. */
     private static final int WORKING_SET_DIVISOR = 8;
 
@@ -49,6 +52,7 @@ final class GraphMemory {
     private long paneBytes;
     private int paneCount;
     private boolean migrated;
+    private boolean evicted;
     private long largestLoadBytes;
 
     /** {@code exchangeFlusher} encodes the rows that the exchanges of the graph have buffered. */
@@ -133,6 +137,7 @@ final class GraphMemory {
     }
 
     private void evictWhileOverdrawn() {
+        reservation.checkHeap();
         updateReservation();
         while (evictableBytes > getWorkingSetBytes() && reservation.isOverdrawn()) {
             StatefulNode victim = null;
@@ -151,6 +156,7 @@ final class GraphMemory {
             if (victim == null || movableBytes <= getWorkingSetBytes()) {
                 return;
             }
+            evicted = true;
             victim.evictKeys();
         }
     }
@@ -251,7 +257,7 @@ final class GraphMemory {
 
         /** Returns true if the panes of the task exceed their share and this one is not below their mean, or if it alone has a quarter of that. */
         boolean exceedsPaneShare() {
-            long shareBytes = reservation.getThreadShareBytes() / PANE_DIVISOR;
+            long shareBytes = reservation.getThreadShareBytes() / (evicted ? PAGING_PANE_DIVISOR : PANE_DIVISOR);
             return freeableBytes + extraPeakBytes > shareBytes / 4
                     || (paneBytes > shareBytes && freeableBytes >= paneBytes / paneCount);
         }

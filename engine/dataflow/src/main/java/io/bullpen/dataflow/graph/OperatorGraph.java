@@ -1,12 +1,15 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +54,14 @@ public final class OperatorGraph implements TaskGraph {
         for (int index = 0; index < parts.scans().size(); index++) {
             parts.scans().get(index).emitRows(inputs.get(index));
         }
-        return finishStage(0, step);
+        return finishStage(0);
     }
 
     @Override
     public StageOutput runStage(int stage, Step step, List<ByteSlice> messages) {
         parts.stages().get(stage).beginStep(step);
         parts.stages().get(stage - 1).getExchanges().receiveMessages(messages);
-        return finishStage(stage, step);
+        return finishStage(stage);
     }
 
     @Override
@@ -73,7 +76,7 @@ public final class OperatorGraph implements TaskGraph {
             if (node == null) {
                 state.release();
             } else {
-                node.restoreState(state, parts.taskIndex(), parts.taskCount());
+                restoreNode(node, state);
             }
         });
     }
@@ -89,7 +92,7 @@ public final class OperatorGraph implements TaskGraph {
         Iterator<StateFileReader.NodeState> states =
                 stored.takeNodeStates().values().iterator();
         for (StatefulNode node : listStatefulNodes(queryId)) {
-            node.restoreState(states.next(), parts.taskIndex(), parts.taskCount());
+            restoreNode(node, states.next());
         }
     }
 
@@ -145,14 +148,37 @@ public final class OperatorGraph implements TaskGraph {
         return usage;
     }
 
+    private void restoreNode(StatefulNode node, StateFileReader.NodeState state) {
+        if (state.getExhaustion() != null) {
+            throw state.getExhaustion().withQueryIds(listQueryIds(node));
+        }
+        try {
+            node.restoreState(state, parts.taskIndex(), parts.taskCount());
+        } catch (MemoryExhaustedException exhaustion) {
+            throw exhaustion.withQueryIds(listQueryIds(Collections.max(
+                    parts.statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));
+        } catch (OutOfMemoryError failure) {
+            throw new OperatorException(listQueryIds(node), failure);
+        }
+    }
+
+    private List<Integer> listQueryIds(StatefulNode node) {
+        return parts.pathsByQuery().keySet().stream()
+                .filter(queryId -> listStatefulNodes(queryId).contains(node))
+                .toList();
+    }
+
     /** Returns the nodes in the order in which the query's rows pass them. */
     private List<StatefulNode> listStatefulNodes(int queryId) {
         return Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulNodes();
     }
 
-    private StageOutput finishStage(int stageIndex, Step step) {
+    @Override
+    public StageOutput finishStage(int stageIndex) {
         Stage stage = parts.stages().get(stageIndex);
-        stage.finishStep(step);
+        if (!stage.tryFinishStep()) {
+            return StageOutput.UNFINISHED;
+        }
         List<PagedChunk> chunks = parts.outputs().takeChunks();
         return new StageOutput(
                 stage.getExchanges().takeMessages(),

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
@@ -10,7 +11,7 @@ record OperatorGuard(List<Integer> queryIds) {
     void runAction(Runnable action) {
         try {
             action.run();
-        } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError failure) {
+        } catch (RuntimeException | AssertionError | LinkageError | VirtualMachineError failure) {
             throw attributeFailure(failure);
         }
     }
@@ -19,7 +20,7 @@ record OperatorGuard(List<Integer> queryIds) {
         return rowCount -> {
             try {
                 consumer.acceptBatch(rowCount);
-            } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError failure) {
+            } catch (RuntimeException | AssertionError | LinkageError | VirtualMachineError failure) {
                 throw attributeFailure(failure);
             }
         };
@@ -33,8 +34,12 @@ record OperatorGuard(List<Integer> queryIds) {
             }
 
             @Override
-            public void finishStep(Step step) {
-                runAction(() -> listener.finishStep(step));
+            public boolean tryFinishStep(Step step) {
+                try {
+                    return listener.tryFinishStep(step);
+                } catch (RuntimeException | AssertionError | LinkageError | VirtualMachineError failure) {
+                    throw attributeFailure(failure);
+                }
             }
 
             @Override
@@ -45,7 +50,9 @@ record OperatorGuard(List<Integer> queryIds) {
     }
 
     /** An operator calls those downstream of it, so the innermost guard knows the fewest queries. */
-    private OperatorException attributeFailure(Throwable failure) {
-        return failure instanceof OperatorException attributed ? attributed : new OperatorException(queryIds, failure);
+    private RuntimeException attributeFailure(Throwable failure) {
+        return failure instanceof OperatorException || failure instanceof MemoryExhaustedException
+                ? (RuntimeException) failure
+                : new OperatorException(queryIds, failure);
     }
 }

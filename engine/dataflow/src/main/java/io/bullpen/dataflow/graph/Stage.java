@@ -20,6 +20,7 @@ final class Stage {
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
     private @Nullable Step currentStep;
+    private int finishedCount;
 
     Stage(int taskCount) {
         exchanges = new ExchangeGroup(taskCount);
@@ -77,6 +78,7 @@ final class Stage {
 
     void beginStep(Step step) {
         currentStep = step;
+        finishedCount = 0;
         for (int i = 0; i < listeners.size(); i++) {
             if (needsStep(i, step)) {
                 listeners.get(i).beginStep(step);
@@ -84,13 +86,19 @@ final class Stage {
         }
     }
 
-    void finishStep(Step step) {
-        for (int i = 0; i < listeners.size(); i++) {
-            if (needsStep(i, step)) {
-                listeners.get(i).finishStep(step);
-                idleEndNanos.set(i, listeners.get(i).getIdleEndNanos());
+    /** Returns false if a listener has yielded. The next call continues with that one. */
+    boolean tryFinishStep() {
+        Step step = getStep();
+        for (; finishedCount < listeners.size(); finishedCount++) {
+            if (needsStep(finishedCount, step)) {
+                StepListener listener = listeners.get(finishedCount);
+                if (!listener.tryFinishStep(step)) {
+                    return false;
+                }
+                idleEndNanos.set(finishedCount, listener.getIdleEndNanos());
             }
         }
+        return true;
     }
 
     private boolean needsStep(int listenerIndex, Step step) {

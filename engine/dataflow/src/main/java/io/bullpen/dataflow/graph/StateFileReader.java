@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,6 +32,9 @@ final class StateFileReader {
     private int remainingEntryCount;
     private @Nullable String openNodeId;
 
+    /** Where the entries of {@link #openNodeId} begin. */
+    private long openOffset;
+
     private record Extent(PageList file, long offset, int length) {
         ByteSlice readBytes() {
             return file.readBytes(offset, length);
@@ -54,6 +58,14 @@ final class StateFileReader {
         private final List<Extent> chain = new ArrayList<>();
 
         private final Map<Integer, StoredPage> pagesByNumber = new LinkedHashMap<>();
+
+        /** Why the state was not kept, or null. */
+        private @Nullable MemoryExhaustedException exhaustion;
+
+        @Nullable
+        MemoryExhaustedException getExhaustion() {
+            return exhaustion;
+        }
 
         /** Returns a list that reads an element each time that it is accessed. */
         List<ByteSlice> listChain() {
@@ -99,7 +111,8 @@ final class StateFileReader {
         }
 
         boolean isComplete() {
-            return !chain.isEmpty() && pagesByNumber.values().stream().allMatch(page -> page.extent() != null);
+            return exhaustion != null
+                    || (!chain.isEmpty() && pagesByNumber.values().stream().allMatch(page -> page.extent() != null));
         }
     }
 
@@ -111,6 +124,31 @@ final class StateFileReader {
     void addPage(Page page) {
         file.addPage(page);
         readEntries(MAX_HEADER_BYTES);
+        releaseClosedNodes();
+    }
+
+    /** Adds the bytes that this reader keeps of each node to {@code bytesByNodeId}. */
+    void countBytes(Map<String, Long> bytesByNodeId) {
+        List.of(states, previousStates)
+                .forEach(byId -> byId.forEach((nodeId, state) -> state.streamExtents()
+                        .forEach(extent -> bytesByNodeId.merge(nodeId, (long) extent.length(), Long::sum))));
+    }
+
+    /** Releases a node, and ignores its later entries. */
+    void discardNode(String nodeId, MemoryExhaustedException exhaustion) {
+        NodeState discarded = new NodeState();
+        discarded.exhaustion = exhaustion;
+        Optional.ofNullable(previousStates.replace(nodeId, discarded)).ifPresent(NodeState::release);
+        Optional.ofNullable(states.replace(nodeId, discarded))
+                .filter(_ -> !nodeId.equals(openNodeId))
+                .ifPresent(NodeState::release);
+        releaseClosedNodes();
+    }
+
+    /** A closed node has references of its own to its pages. */
+    private void releaseClosedNodes() {
+        NodeState open = states.get(openNodeId);
+        file.releaseBefore(open == null || open.exhaustion != null ? offset : openOffset);
     }
 
     /** Returns the state of each node in the file, by node ID. */
@@ -138,6 +176,11 @@ final class StateFileReader {
                 offset = entryOffset;
                 return;
             }
+            if (!nodeId.equals(openNodeId)) {
+                closeNode();
+                openNodeId = nodeId;
+                openOffset = entryOffset;
+            }
             addEntry(nodeId, kind, content);
             remainingEntryCount--;
         }
@@ -151,12 +194,9 @@ final class StateFileReader {
     }
 
     private void addEntry(String nodeId, int kind, Extent content) {
-        if (!nodeId.equals(openNodeId)) {
-            closeNode();
-            openNodeId = nodeId;
-        }
         NodeState previous = previousStates.getOrDefault(nodeId, new NodeState());
-        NodeState state = states.computeIfAbsent(nodeId, _ -> new NodeState());
+        NodeState kept = states.computeIfAbsent(nodeId, _ -> previous.exhaustion == null ? new NodeState() : previous);
+        NodeState state = kept.exhaustion == null ? kept : new NodeState();
         if (kind == StateFileWriter.DIRECTORY) {
             readDirectory(new ByteReader(content.readBytes()), previous, state);
         } else if (kind == StateFileWriter.SNAPSHOT) {

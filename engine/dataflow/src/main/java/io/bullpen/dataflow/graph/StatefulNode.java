@@ -35,6 +35,9 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** An operator needs about this many times the bytes of its snapshot while it writes or restores that. */
     private static final int RESTORE_EXPANSION = 6;
 
+    /** A pass lets the other dataflows of its thread run after this many pages, which take a few milliseconds. */
+    private static final int PAGES_PER_YIELD = 128;
+
     private final PhysicalNode node;
     private final KeyedPlan plan;
     private final OperatorLinks links;
@@ -43,6 +46,11 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     private GraphMemory memory;
     private ColdKeys coldKeys;
     private @Nullable StatefulNode predecessor;
+
+    /** The evicted keys that have yet to finish the current step. */
+    private @Nullable ColdKeys unfinishedKeys;
+
+    private boolean unfinishedKeysFit;
 
     /** Selects the keys whose state passes between tasks in every step, and which are therefore never evicted. */
     private StatefulOperator.@Nullable KeyFilter slicedKeys;
@@ -145,21 +153,27 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     }
 
     @Override
-    public void finishStep(Step step) {
+    public boolean tryFinishStep(Step step) {
         running = true;
-        if (!coldKeys.isEmpty() && plan.endsWindow(step)) {
-            finishColdWindows(step);
+        if (unfinishedKeys == null && !coldKeys.isEmpty() && plan.endsWindow(step)) {
+            unfinishedKeysFit = memory.hasRoomFor(coldKeys.getResidentBytes());
+            unfinishedKeys = takeColdKeys();
         }
+        if (unfinishedKeys != null && !tryFinishColdKeys(unfinishedKeys, step)) {
+            return false;
+        }
+        unfinishedKeys = null;
         for (int number : coldKeys.takePendingPageNumbers(stepEndNanos)) {
             if (!memory.hasRoomFor(coldKeys.getPage(number).getResidentBytes())) {
                 limitLoadedKeys(step);
             }
             coldKeys.drainPage(number, this::restorePage);
         }
-        super.finishStep(step);
+        finishStep(step);
         expireColdKeys();
         running = false;
         charge.reserveMemory();
+        return true;
     }
 
     /** Keeps the keys that {@code filter} selects in memory, and all keys from each step's start to {@link #finishSlices}. */
@@ -282,14 +296,14 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     }
 
     /** Finishes {@code step} for as many keys at a time as fit, and leaves the last of them to the caller. */
-    private void finishColdWindows(Step step) {
-        boolean fits = memory.hasRoomFor(coldKeys.getResidentBytes());
-        takeColdKeys().drainPages((snapshot, filter) -> {
-            if (!fits) {
+    private boolean tryFinishColdKeys(ColdKeys keys, Step step) {
+        keys.drainPages(PAGES_PER_YIELD, (snapshot, filter) -> {
+            if (!unfinishedKeysFit) {
                 limitLoadedKeys(step);
             }
             restorePage(snapshot, filter);
         });
+        return keys.isEmpty();
     }
 
     /** Finishes {@code step} for the resident keys and evicts them, if they exceed the working set. */

@@ -2,9 +2,12 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.Page;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
 public final class StoredState {
@@ -16,6 +19,22 @@ public final class StoredState {
     public StoredState addPage(Page page) {
         reader.addPage(page);
         return this;
+    }
+
+    /** Returns the page of {@code allocator}. While that finds no room, the largest node of {@code taskStates} is discarded. */
+    public static Page allocatePage(Supplier<Page> allocator, List<StoredState> taskStates) {
+        try {
+            return allocator.get();
+        } catch (MemoryExhaustedException exhaustion) {
+            Map<String, Long> bytesByNodeId = new HashMap<>();
+            taskStates.forEach(state -> state.reader.countBytes(bytesByNodeId));
+            String largestId = bytesByNodeId.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .orElseThrow(() -> exhaustion)
+                    .getKey();
+            taskStates.forEach(state -> state.reader.discardNode(largestId, exhaustion));
+            return allocatePage(allocator, taskStates);
+        }
     }
 
     /** Ends the current file, and returns this state. */

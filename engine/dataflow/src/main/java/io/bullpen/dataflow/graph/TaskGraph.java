@@ -33,6 +33,9 @@ public interface TaskGraph {
     /** Runs a later stage for one step, with the possibly empty message of each task, by task index. */
     StageOutput runStage(int stage, Step step, List<ByteSlice> messages);
 
+    /** Continues a stage whose output is not {@link StageOutput#isFinished finished}. No other stage may run before that. */
+    StageOutput finishStage(int stage);
+
     /**
      * Returns the state of {@code stage} after a step that is a cut. Those of a checkpoint's stages are
      * concatenated into one state file. An operator writes a snapshot first and then at least once in every
@@ -92,6 +95,13 @@ public interface TaskGraph {
      * @param loadedBytes the most evicted state that an operator has loaded at a time
      */
     record StageOutput(List<ByteSlice> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
+        static final StageOutput UNFINISHED = new StageOutput(List.of(), List.of(), 0, 0);
+
+        /** Returns false if the stage has yielded its thread during a pass over state on disk. */
+        public boolean isFinished() {
+            return !messages.isEmpty();
+        }
+
         /** Returns all chunks in memory, and releases their pages. */
         public List<OutputChunk> takeChunks() {
             return chunks.stream().map(PagedChunk::takeChunk).toList();

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.memory;
 
 import io.bullpen.data.ArrayPool;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -18,6 +19,8 @@ public final class MemoryAccount {
     private final AtomicLong publishedTotalBytes = new AtomicLong();
     private final AtomicLong totalPeakBytes = new AtomicLong();
     private final AtomicInteger reservationCount = new AtomicInteger();
+    private final HeapReserve heapReserve = new HeapReserve();
+    private volatile int heapReserveBytes;
 
     /** The part of the limit that is taken by objects which no task has reserved. */
     private volatile long withheldBytes;
@@ -42,7 +45,18 @@ public final class MemoryAccount {
         withheldBytes = Math.clamp(unusedBytes - freeHeapBytes, 0, limitBytes);
     }
 
+    /** Sets the size of the {@link HeapReserve}, which each new reservation refills. */
+    public void setHeapReserveBytes(int byteCount) {
+        heapReserveBytes = byteCount;
+    }
+
+    /** Makes the next {@link Reservation#checkHeap} of a large task fail. */
+    public void declareExhaustion() {
+        heapReserve.release();
+    }
+
     public Reservation openReservation() {
+        heapReserve.refill(heapReserveBytes);
         reservationCount.incrementAndGet();
         return new Reservation();
     }
@@ -64,6 +78,11 @@ public final class MemoryAccount {
             return limitBytes;
         }
 
+        /** Returns the part of the limit that unreserved objects leave, at least a quarter. Steps and buffers shrink with it. */
+        public double getAvailableFraction() {
+            return Math.max(0.25, 1 - (double) withheldBytes / limitBytes);
+        }
+
         public long getReservedBytes() {
             return reservedBytes;
         }
@@ -76,6 +95,13 @@ public final class MemoryAccount {
         /** Returns true if the account is over its limit and this task, which has more than an equal share, must free memory. */
         public boolean isOverdrawn() {
             return getFreeBytes() < 0 && reservedBytes > (limitBytes - withheldBytes) / reservationCount.get();
+        }
+
+        /** Throws a {@link MemoryExhaustedException} if the heap has run out, and this task has at least the mean reservation. */
+        public void checkHeap() {
+            if (publishedBytes * reservationCount.get() >= publishedTotalBytes.get() && heapReserve.pollExhaustion()) {
+                throw new MemoryExhaustedException("the worker's heap was exhausted; add workers or heap", List.of());
+            }
         }
 
         /** Reserves {@code byteCount} more bytes, or releases some if it is negative. */

@@ -5,6 +5,7 @@ import io.bullpen.data.ByteSlice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,6 @@ public final class PageStore implements AutoCloseable {
     private final MemoryAccount.Reservation reservation;
     private final ArrayPool arrayPool;
     private final DiskAccount disk;
-    private final long guaranteedBytes;
     private @Nullable PageFile file;
     private long memoryBytes;
     private long diskBytes;
@@ -28,7 +28,6 @@ public final class PageStore implements AutoCloseable {
         this.disk = disk;
         reservation = memory.openReservation();
         arrayPool = memory.getArrayPool();
-        guaranteedBytes = reservation.getThreadShareBytes() / GUARANTEED_DIVISOR;
     }
 
     /** Returns a store with an account of its own, which is never overdrawn. */
@@ -69,6 +68,9 @@ public final class PageStore implements AutoCloseable {
     }
 
     private Page placeBytes(ByteSlice bytes, int capacity, ArrayPool pool) {
+        reservation.checkHeap();
+        long guaranteedBytes =
+                (long) (reservation.getThreadShareBytes() * reservation.getAvailableFraction()) / GUARANTEED_DIVISOR;
         boolean granted =
                 memoryBytes + capacity <= guaranteedBytes || reservation.getFreeBytes() >= capacity + guaranteedBytes;
         return granted ? createMemoryPage(bytes, capacity, pool) : addColdPage(bytes);
@@ -77,7 +79,7 @@ public final class PageStore implements AutoCloseable {
     /**
      * Copies {@code bytes} to the disk. If that is full, they overdraw the memory until a query has been suspended.
      *
-     * @throws UncheckedIOException if the memory is exhausted too
+     * @throws MemoryExhaustedException if the memory is exhausted too
      */
     public Page addColdPage(ByteSlice bytes) {
         if (bytes.length() == 0) {
@@ -90,9 +92,10 @@ public final class PageStore implements AutoCloseable {
         }
         if (memoryBytes > reservation.getThreadShareBytes()
                 && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
-            throw new UncheckedIOException(new IOException(
+            throw new MemoryExhaustedException(
                     "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
-                            .formatted(disk.getDirectory(), bytes.length())));
+                            .formatted(disk.getDirectory(), bytes.length()),
+                    List.of());
         }
         return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length(), ArrayPool.NONE);
     }

@@ -49,6 +49,12 @@ public record QueryDiagnostics(
         return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows);
     }
 
+    public Optional<Integer> findLargestQuery() {
+        return largestStateShares.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
     /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code limitBytes}. */
     private static Map<Integer, String> findPinnedViolation(
             Map<Integer, TaskGraph.QueryUsage> usageByQuery, long limitBytes) {

@@ -37,6 +37,10 @@ public record TaskSettings(
 
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
+        return forHeap(heapBytes, heapBytes / 2, spillDirectory);
+    }
+
+    public static TaskSettings forHeap(long heapBytes, long maxMemoryBytes, Path spillDirectory) {
         return new TaskSettings(
                 100,
                 1000,
@@ -44,7 +48,7 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 12, 1 << 12, 1 << 17),
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 1L << 20, 256L << 20),
-                heapBytes / 2,
+                maxMemoryBytes,
                 heapBytes * 32,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 DEFAULT_CHAIN_LENGTH,

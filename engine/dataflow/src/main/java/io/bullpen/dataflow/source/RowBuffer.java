@@ -59,6 +59,7 @@ public final class RowBuffer implements AutoCloseable {
     private final @Nullable RowChunk stagedChunk;
 
     private RowChunk openChunk;
+    private long announcedNanos = Long.MIN_VALUE;
     private long closedBytes;
     private int weightSinceSample;
 
@@ -143,17 +144,24 @@ public final class RowBuffer implements AutoCloseable {
                 : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
     }
 
-    /** Returns the watermark above which a partition contributes nothing to the next two steps. */
-    long findHorizonNanos() {
-        return findLimit(2 * settings.maxStepRows()).timeNanos();
+    /** Returns the watermark above which a partition contributes nothing to the next {@code stepCount} full steps. */
+    long findHorizonNanos(double stepCount) {
+        return findLimit((int) (stepCount * settings.maxStepRows())).timeNanos();
     }
 
     public void onStepAnnounced(Position end) {
         samples.headMap(end).clear();
+        announcedNanos = end.timeNanos();
+    }
+
+    long getAnnouncedNanos() {
+        return announcedNanos;
     }
 
     /** Returns the rows of {@code step}, and forgets them as they are read. Steps are released in order. */
     public TaskGraph.SourceRows releaseRows(Step step) {
+        // A free chunk would keep the strings of an earlier step.
+        freeChunks.forEach(chunk -> chunk.reset(0, openChunk));
         return new Release(step);
     }
 

@@ -19,6 +19,7 @@ import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
@@ -37,7 +38,15 @@ final class SourceReader {
     /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
     private static final long MAX_DECOMPRESSION_RATIO = 16;
 
+    /** Replaces that ratio while the memory account is full. */
+    private static final long MIN_DECOMPRESSION_RATIO = 4;
+
     private static final int BUFFER_CHECK_BYTES = 1 << 18;
+
+    /** Under a quota, a partition that is this far above the last step leaves the bytes to those that hold the watermark. */
+    private static final long MAX_THROTTLED_LEAD_NANOS = 1_000_000_000;
+
+    private static final int QUOTA_CHECK_MILLIS = 1000;
 
     private final TaskContext context;
     private final DataflowInput input;
@@ -51,6 +60,7 @@ final class SourceReader {
     private final RowBuffer buffer;
     private final RowSampler sampler;
     private final SequenceLayout sequences;
+    private final QuotaBackoff catchUpBackoff;
     private @Nullable LogReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
@@ -81,6 +91,8 @@ final class SourceReader {
                 context.getSettings(),
                 context.dataflow().listTables().size());
         context.scope().addCloseAction(buffer::close);
+        catchUpBackoff = new QuotaBackoff(context.host().getLog());
+        context.scope().schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
         sampler = new RowSampler(
                 stream.table(),
                 context.id().index(),
@@ -169,7 +181,7 @@ final class SourceReader {
         if (fetching || sink.isFull()) {
             return;
         }
-        long horizonNanos = buffer.findHorizonNanos();
+        long horizonNanos = findHorizonNanos();
         List<SourcePartition> selected = partitions.stream()
                 .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingCatalog())
                 .toList();
@@ -193,6 +205,20 @@ final class SourceReader {
                         getReader().fetch(requests, FETCH_WAIT_MILLIS),
                         results -> onFetched(selected, results),
                         this::onFetchFailure);
+    }
+
+    private long findHorizonNanos() {
+        long horizonNanos =
+                buffer.findHorizonNanos(2 * context.pages().getReservation().getAvailableFraction());
+        return context.host().getLog().isFetchQuotaExceeded()
+                        && !context.dataflow().isSideOutputPass()
+                ? Math.min(
+                        horizonNanos,
+                        Math.max(
+                                        buffer.getAnnouncedNanos(),
+                                        context.getCheckpoint().position().timeNanos())
+                                + MAX_THROTTLED_LEAD_NANOS)
+                : horizonNanos;
     }
 
     /**
@@ -245,15 +271,17 @@ final class SourceReader {
             return;
         }
         long startMillis = context.scope().getElapsedMillis();
+        long fetchBytes = context.getSettings().maxFetchBytes();
+        long maxBytes = Math.clamp(
+                context.pages().getReservation().getFreeBytes() / 2,
+                MIN_DECOMPRESSION_RATIO * fetchBytes,
+                MAX_DECOMPRESSION_RATIO * fetchBytes);
         boolean behind = false;
         for (int index = 0; index < selected.size(); index++) {
             FetchedRecords fetched = results.get(index);
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
-            consumeRecords(
-                    selected.get(index),
-                    fetched,
-                    MAX_DECOMPRESSION_RATIO * context.getSettings().maxFetchBytes() / selected.size());
+            consumeRecords(selected.get(index), fetched, maxBytes / selected.size());
         }
         buffer.spillIfFull();
         context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
@@ -261,8 +289,11 @@ final class SourceReader {
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
         long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getFetchIntervalMillis();
+        long pauseMillis = behind && !context.dataflow().primary() ? catchUpBackoff.computePauseMillis() : 0;
         context.scope()
-                .schedule(Math.max(0, nextFetchMillis - context.scope().getElapsedMillis()), this::resumeFetching);
+                .schedule(
+                        Math.max(pauseMillis, nextFetchMillis - context.scope().getElapsedMillis()),
+                        this::resumeFetching);
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {

@@ -44,7 +44,9 @@ final class OutputRouter {
             // No step spans a committed position or an output start, so a step is written whole or not at all.
             if (end.isAbove(committed.getPosition(chunk.queryId(), chunk.output()))
                     && end.isAbove(Position.atTime(entry.outputStartNanos()))
-                    && (failure.isEmpty() || !failure.get().coversStep(chunk.queryId(), chunk.output(), end))) {
+                    && (failure.isEmpty()
+                            || !failure.get().coversStep(chunk.queryId(), chunk.output(), end)
+                            || catalog.isCompletedBefore(failure.get(), entry))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
                 outgoing.addChunk(writer, chunk);
             } else {

@@ -249,7 +249,7 @@ public final class Sequencer {
         long intervalMillis = catalog.listStreams(dataflow).stream()
                 .map(StreamEntry::timing)
                 .mapToLong(timing -> timing.checkpointIntervalNanos() == null
-                        ? defaultMillis
+                        ? Math.max(defaultMillis, checkpoints.getAffordableIntervalMillis())
                         : TimeUnit.NANOSECONDS.toMillis(timing.checkpointIntervalNanos()))
                 .min()
                 .orElseThrow();

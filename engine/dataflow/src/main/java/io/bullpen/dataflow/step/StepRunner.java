@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,9 @@ public final class StepRunner {
     private long finishedStep;
     private long finishedStepBytes;
     private boolean runScheduled;
+
+    /** The step whose next stage has yielded the thread. */
+    private @Nullable PendingStep yieldedStep;
 
     public StepRunner(
             TaskContext context,
@@ -147,6 +151,10 @@ public final class StepRunner {
     }
 
     private boolean tryRunStage() {
+        if (yieldedStep != null) {
+            finishStage(yieldedStep, getGraph().finishStage(yieldedStep.getNextStage()));
+            return true;
+        }
         int predecessorStage = Integer.MAX_VALUE;
         for (PendingStep step : pendingSteps.values()) {
             if (step.getAnnouncement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
@@ -202,6 +210,15 @@ public final class StepRunner {
         } else {
             output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
         }
+        finishStage(step, output);
+    }
+
+    private void finishStage(PendingStep step, TaskGraph.StageOutput output) {
+        yieldedStep = output.isFinished() ? null : step;
+        if (yieldedStep != null) {
+            return;
+        }
+        int stage = step.getNextStage();
         context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
         sendRound(step, stage, 0);

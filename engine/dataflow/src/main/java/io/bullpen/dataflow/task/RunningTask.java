@@ -262,7 +262,8 @@ final class RunningTask {
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
                 creditedStep,
-                runner.getFinishedStepBytes(),
+                (long) (runner.getFinishedStepBytes()
+                        / context.pages().getReservation().getAvailableFraction()),
                 readers.findFirstTimeNanos(),
                 getCommittedPosition());
         reporter.onProgress(context.id().index(), progress);

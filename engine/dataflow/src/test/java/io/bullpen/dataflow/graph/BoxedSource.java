@@ -58,4 +58,13 @@ final class BoxedSource implements TaskGraph.SourceRows {
     public Vector getColumn(int index) {
         return columns.get(index);
     }
+
+    /** Returns a source with all rows of {@code workload}, whose first column is the offset and whose last is the time. */
+    static BoxedSource createWithRows(Workload workload, Random random) {
+        BoxedSource source = new BoxedSource(workload.stream(), random);
+        workload.rows()
+                .forEach(row -> source.addRow(
+                        EventRow.ofSource((Long) row.getLast(), 0, (Long) row.getFirst(), row.toArray())));
+        return source;
+    }
 }

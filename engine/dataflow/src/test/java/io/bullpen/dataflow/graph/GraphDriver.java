@@ -118,9 +118,15 @@ final class GraphDriver {
         Map<Step, List<TaskGraph.StageOutput>> outputsByStep = new HashMap<>();
         for (int stage = 0; stage < tasks.getFirst().graph.getStageCount(); stage++) {
             for (Step step : steps) {
-                List<TaskGraph.StageOutput> outputs = stage == 0
-                        ? runSourceStage(step, unreleasedRows)
-                        : runStage(stage, step, outputsByStep.get(step));
+                List<TaskGraph.StageOutput> outputs = new ArrayList<>(
+                        stage == 0
+                                ? runSourceStage(step, unreleasedRows)
+                                : runStage(stage, step, outputsByStep.get(step)));
+                for (int index = 0; index < outputs.size(); index++) {
+                    while (!outputs.get(index).isFinished()) {
+                        outputs.set(index, tasks.get(index).graph.finishStage(stage));
+                    }
+                }
                 outputs.forEach(stageOutput -> stageOutput.takeChunks().forEach(output::addChunk));
                 outputsByStep.put(step, outputs);
             }

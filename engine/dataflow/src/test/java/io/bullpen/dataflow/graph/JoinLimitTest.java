@@ -9,7 +9,6 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.Planner;
-import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -31,10 +30,7 @@ class JoinLimitTest {
                 """), workload.listTables());
         var query = new StandingQuery(7, "pairs", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.AVRO, 1);
         TaskGraph graph = OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), 0, 1);
-        BoxedSource source = new BoxedSource(workload.stream(), random);
-        workload.rows()
-                .forEach(row -> source.addRow(
-                        EventRow.ofSource((Long) row.getLast(), 0, (Long) row.getFirst(), row.toArray())));
+        BoxedSource source = BoxedSource.createWithRows(workload, random);
         Step step = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
         assertThatThrownBy(() -> graph.runStage(

@@ -174,15 +174,28 @@ class SequencerTest {
     }
 
     @Test
+    void lengthensTheDefaultIntervalAfterALargeCheckpoint() {
+        startSequencer();
+        checkpoints.completeCheckpoint(/* bytesPerTask= */ 80_000_000);
+        reportLimit(10);
+        reportLimit(10);
+
+        simulator.runFor(17_000);
+        assertThat(steps).noneMatch(TaskMessage.StepStart::checkpoint);
+        simulator.runFor(6000);
+        assertThat(steps.getLast().checkpoint()).isTrue();
+    }
+
+    @Test
     void checkpointsAQuietFeedOnceAndOpensOneCheckpointAtATime() {
         startSequencer();
         for (int limit : List.of(10, 10, 20, 20)) {
             reportLimit(limit);
             simulator.runFor(10_000);
         }
-        checkpoints.completeCheckpoint();
+        checkpoints.completeCheckpoint(0);
         simulator.runFor(10_000);
-        checkpoints.completeCheckpoint();
+        checkpoints.completeCheckpoint(0);
         reportLimit(20);
         simulator.runFor(10_000);
 

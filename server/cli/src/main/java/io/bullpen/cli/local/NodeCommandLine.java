@@ -21,7 +21,7 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
         List<String> options = new ArrayList<>(readOptionFile("common"));
-        options.addAll(readOptionFile("node"));
+        options.addAll(readOptionFile(node.role() == Role.WORKER ? "worker" : "node"));
         options.add("-Xmx" + chooseHeapSize());
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");

@@ -31,8 +31,8 @@ public final class WorkerCommand implements Callable<Integer> {
     /** The heap of the libraries, the catalog and the plans. */
     private static final long PROCESS_BYTES = 48 << 20;
 
-    /** Is below the two thirds of the heap that the old generation has. */
-    private static final int MAX_LIVE_PERCENT = 60;
+    /** The part of the old generation that tasks may reserve. */
+    private static final int ACCOUNT_PERCENT = 75;
 
     @Mixin
     private NodeLifecycle lifecycle = new NodeLifecycle();
@@ -76,8 +76,11 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials);
         long heapBytes = Runtime.getRuntime().maxMemory();
         long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
+        double oldShare = (double) HeapMonitor.getOldGenerationBytes() / heapBytes;
         TaskSettings settings = TaskSettings.forHeap(
-                        taskHeapBytes / threadCount, node.getDataDirectory().resolve("spill"))
+                        taskHeapBytes / threadCount,
+                        (long) (taskHeapBytes * oldShare * ACCOUNT_PERCENT / 100 / threadCount),
+                        node.getDataDirectory().resolve("spill"))
                 .withIntervals(
                         resolveStepIntervalMillis(),
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
@@ -85,8 +88,7 @@ public final class WorkerCommand implements Callable<Integer> {
         String id = node.resolveId(environment);
         Worker worker =
                 new Worker(id, environment, threadCount, ThreadScheduler::new, settings, warmUpLimit.toMillis());
-        HeapMonitor.addListener(liveBytes ->
-                worker.getMemoryAccount().reconcileWithHeap(heapBytes * MAX_LIVE_PERCENT / 100 - liveBytes));
+        HeapMonitor.monitorHeap(worker.getMemoryAccount());
         worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));

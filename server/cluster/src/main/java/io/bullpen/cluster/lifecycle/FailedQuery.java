@@ -89,6 +89,7 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
     /** A writer's position is that of its task, and so can lie outside the interval in which a version has the output. */
     private Position findCommittedPosition(Catalog catalog, List<QueryEntry> unfinished, int output) {
         Position committed = catalog.findFailure(topic)
+                .filter(earlier -> !catalog.isCompletedBefore(earlier, unfinished.getFirst()))
                 .map(earlier -> earlier.getPosition(output))
                 .orElse(Position.BEGINNING);
         for (QueryEntry entry : unfinished) {

@@ -25,6 +25,9 @@ final class RestartPolicy {
     /** Beyond this many failures in a row, excluding workers has not helped, and only restarts the other dataflows. */
     private static final int MAX_ATTRIBUTED_FAILURES = 4;
 
+    /** Exhausted memory first counts against the worker, whose disk may have failed, and then against the largest query. */
+    private static final int MAX_WORKER_EXHAUSTIONS = 2;
+
     private final Scheduler clock;
     private final Membership membership;
 
@@ -76,6 +79,7 @@ final class RestartPolicy {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
             long ageMillis = failedGeneration.measureAgeMillis(generation.number(), clock.getElapsedMillis());
             return ageMillis > membership.getConfirmationMillis()
+                            || failures.values().stream().anyMatch(failure -> failure.topic() != null)
                     ? Optional.of(attributeFailures(dataflow, failures))
                     : Optional.empty();
         }
@@ -86,7 +90,8 @@ final class RestartPolicy {
             DataflowEntry dataflow, SortedMap<String, NodeMessage.GenerationFailure> failures) {
         LOGGER.warn("Dataflow {} failed: {}", dataflow.id(), failures);
         List<NodeMessage.GenerationFailure> independent = failures.values().stream()
-                .filter(NodeMessage.GenerationFailure::isIndependentOfWorker)
+                .filter(failure -> failure.isIndependentOfWorker()
+                        || (!failure.queryIds().isEmpty() && backoff.getFailureCount() >= MAX_WORKER_EXHAUSTIONS))
                 .toList();
         if (independent.isEmpty()) {
             countWorkerFailure(failures);

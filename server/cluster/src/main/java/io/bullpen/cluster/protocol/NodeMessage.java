@@ -71,7 +71,7 @@ public sealed interface NodeMessage {
      * Why a generation stopped on a worker, and which of its peers the worker could not reach.
      *
      * @param topic the topic that is missing or has refused a request, if that is the cause
-     * @param queryIds the queries whose operator has failed, if that is the cause
+     * @param queryIds the queries whose operator has failed, or the largest ones if {@code memoryExhausted}
      */
     record GenerationFailure(
             int dataflowId,
@@ -80,20 +80,21 @@ public sealed interface NodeMessage {
             boolean permanent,
             List<String> unreachableAddresses,
             @Nullable String topic,
-            List<Integer> queryIds) {
+            List<Integer> queryIds,
+            boolean memoryExhausted) {
         public GenerationFailure(
                 int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses) {
-            this(dataflowId, generation, message, permanent, unreachableAddresses, null, List.of());
+            this(dataflowId, generation, message, permanent, unreachableAddresses, null, List.of(), false);
         }
 
         /** Returns true if the generation would have failed on any other worker too. */
         public boolean isIndependentOfWorker() {
-            return permanent || topic != null || !queryIds.isEmpty();
+            return permanent || topic != null || (!queryIds.isEmpty() && !memoryExhausted);
         }
 
         /** Returns one report for this failure and a {@code later} one of the same generation on the same worker. */
         public GenerationFailure combine(GenerationFailure later) {
-            if (permanent || (isIndependentOfWorker() && !later.permanent)) {
+            if (permanent || ((isIndependentOfWorker() || memoryExhausted) && !later.permanent)) {
                 return this;
             }
             List<String> addresses = Stream.concat(unreachableAddresses.stream(), later.unreachableAddresses.stream())
@@ -101,7 +102,14 @@ public sealed interface NodeMessage {
                     .sorted()
                     .toList();
             return new GenerationFailure(
-                    dataflowId, generation, later.message, later.permanent, addresses, later.topic, later.queryIds);
+                    dataflowId,
+                    generation,
+                    later.message,
+                    later.permanent,
+                    addresses,
+                    later.topic,
+                    later.queryIds,
+                    later.memoryExhausted);
         }
     }
 }

@@ -14,6 +14,7 @@ import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.ArchiveWriter;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.QuotaBackoff;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class SourceArchiver {
     private final class DataflowArchive {
         private final int dataflowId;
         private final ArchiveTopic topic;
+        private final QuotaBackoff backoff = new QuotaBackoff(log);
         private final Map<String, WaitingPartitions> waitingByTable = new HashMap<>();
         private @Nullable CompletableFuture<ArchiveWriter> writer;
         /** False once it is known that no earlier leader has created the topic. */
@@ -79,12 +81,12 @@ public final class SourceArchiver {
             busy = true;
             term.whenDone(
                     runPass(),
-                    hasBacklog -> {
+                    hasBacklog -> term.schedule(hasBacklog ? backoff.computePauseMillis() : 0, () -> {
                         busy = false;
                         if (hasBacklog) {
                             startPass();
                         }
-                    },
+                    }),
                     failure -> {
                         LOGGER.warn("Cannot update {} yet: {}", topic.name(), failure.getMessage());
                         closeWriter();

@@ -15,6 +15,7 @@ import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.DiskAccount;
 import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -363,12 +364,18 @@ public final class Worker implements AutoCloseable {
         @Override
         public void reportFailure(TaskId task, Throwable failure) {
             boolean permanent = failure instanceof QueryException;
-            if (permanent || failure instanceof LogException || failure instanceof UncheckedIOException) {
+            if (permanent
+                    || failure instanceof LogException
+                    || failure instanceof UncheckedIOException
+                    || failure instanceof MemoryExhaustedException) {
                 LOGGER.warn("Stopped {}: {}", task, failure.getMessage());
             } else {
                 LOGGER.error("Stopped {}", task, failure);
             }
-            boolean explained = permanent || failure instanceof LogException || failure instanceof OperatorException;
+            boolean explained = permanent
+                    || failure instanceof LogException
+                    || failure instanceof OperatorException
+                    || failure instanceof MemoryExhaustedException;
             var report = new NodeMessage.GenerationFailure(
                     task.dataflowId(),
                     task.generation(),
@@ -376,8 +383,24 @@ public final class Worker implements AutoCloseable {
                     permanent,
                     List.of(),
                     failure instanceof LogException logFailure ? logFailure.getTopic() : null,
-                    failure instanceof OperatorException operatorFailure ? operatorFailure.getQueryIds() : List.of());
+                    listCausingQueries(task, failure),
+                    failure instanceof MemoryExhaustedException || failure instanceof OutOfMemoryError);
             scope.execute(() -> recordFailure(task, report));
+        }
+
+        private List<Integer> listCausingQueries(TaskId id, Throwable failure) {
+            return switch (failure) {
+                case OperatorException operatorFailure -> operatorFailure.getQueryIds();
+                case MemoryExhaustedException exhaustion
+                when !exhaustion.getQueryIds().isEmpty() -> exhaustion.getQueryIds();
+                case MemoryExhaustedException _, OutOfMemoryError _ ->
+                    Optional.ofNullable(tasks.get(id))
+                            .map(Task::getStatus)
+                            .flatMap(status -> status.diagnostics().findLargestQuery())
+                            .stream()
+                            .toList();
+                default -> List.of();
+            };
         }
     }
 }

@@ -119,7 +119,7 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
             intervalSeconds.add((simulator.getElapsedMillis() - startMillis + 200) / 1000);
         }
 
-        assertThat(intervalSeconds).containsExactly(1L, 1L, 2L, 4L, 8L, 16L, 32L, 32L);
+        assertThat(intervalSeconds).containsExactly(0L, 0L, 2L, 4L, 8L, 16L, 32L, 32L);
         assertThat(manager.describeFailures().get(1)).contains("8 times", "topic late is missing");
         assertThat(catalog.isActive(2, 1)).as("no worker was excluded").isTrue();
     }
@@ -162,13 +162,19 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
         return new DataflowEntry(id, new QueryGroup(List.of("t"), 0), 0, List.of(), id == 1);
     }
 
-    /** Lets worker "a" report a failure of the current generation of dataflow 1. */
+    /** Lets worker "a" report a failure of the current generation of dataflow 1, and waits up to 1 s for the next. */
     private void failGeneration(String message, boolean permanent, String topic) {
         failuresByWorker.put(
                 "a",
                 List.of(new NodeMessage.GenerationFailure(
-                        1, getGeneration(1).number(), message, permanent, List.of(), topic, List.of())));
-        runHeartbeats(1000);
+                        1, getGeneration(1).number(), message, permanent, List.of(), topic, List.of(), false)));
+        int failedNumber = getGeneration(1).number();
+        long endMillis = simulator.getElapsedMillis() + 1000;
+        while (simulator.getElapsedMillis() < endMillis
+                && (getGeneration(1).number() == failedNumber
+                        || !getGeneration(1).active())) {
+            runHeartbeats(HEARTBEAT_MILLIS);
+        }
     }
 
     private Generation getGeneration(int dataflowId) {

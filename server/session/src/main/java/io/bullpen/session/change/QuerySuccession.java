@@ -73,6 +73,9 @@ final class QuerySuccession {
     }
 
     CompletableFuture<Catalog> continueWithState() {
+        if (repeatsFailedReplacement()) {
+            return replaySource(current.query().startNanos());
+        }
         Strategy strategy = draft.changesPartitioningOption(writer)
                 ? draft.partitioning().strategy()
                 : writer.query().strategy();
@@ -102,6 +105,13 @@ final class QuerySuccession {
         }
         checkWritersFinished();
         return placeVersion(findResumptionNanos()).startAtLatest(tails, CompletableFuture.allOf());
+    }
+
+    /** Returns true if the current version had written results from a state of its own when the query failed. */
+    private boolean repeatsFailedReplacement() {
+        return !current.hasOutput()
+                && current.query().startNanos() != writer.query().startNanos()
+                && writer.endNanos() < context.catalog().findEarliestEndNanos(writer.topic());
     }
 
     /** A writer that has just resumed keeps the output until it has completed what its failure left. */
@@ -234,7 +244,7 @@ final class QuerySuccession {
     }
 
     private long findResumptionNanos() {
-        return CutTimes.findResumptionNanos(writer, draft.plan());
+        return CutTimes.findResumptionNanos(lineage.mergeLastWriters(), draft.plan());
     }
 
     private long findCheckpointNanos(QueryEntry entry) {

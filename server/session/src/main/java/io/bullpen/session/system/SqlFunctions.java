@@ -14,8 +14,8 @@ final class SqlFunctions {
     private static final Properties TEMPLATES = loadTemplates();
     private static final Pattern ARGUMENT = Pattern.compile("\\$([1-9*])");
 
-    /** A template can repeat an argument, so nested calls can grow exponentially. */
-    private static final int MAX_EXPANDED_LENGTH = 1 << 20;
+    /** Nested calls of a template that repeats its argument grow exponentially. */
+    private static final int MAX_REPEATED_LENGTH = 512;
 
     private SqlFunctions() {}
 
@@ -27,7 +27,9 @@ final class SqlFunctions {
     static String expandTemplate(String prefix, SyntaxNode name, List<String> arguments) {
         String template = TEMPLATES.getProperty(prefix + name.token().value());
         String argumentList = String.join(", ", arguments);
-        if (template == null || argumentList.length() > MAX_EXPANDED_LENGTH) {
+        if (template == null
+                || (argumentList.length() > MAX_REPEATED_LENGTH
+                        && template.indexOf("$1") < template.lastIndexOf("$1"))) {
             throw name.createUnsupportedError();
         }
         return ARGUMENT.matcher(template).replaceAll(match -> {

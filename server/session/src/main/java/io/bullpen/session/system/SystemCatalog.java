@@ -9,7 +9,9 @@ import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ public final class SystemCatalog {
     private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema");
     private static final Pattern SYSTEM_FUNCTION = Pattern.compile("(pg_|current_|to_reg)\\w+|version|format_type");
 
-    private final SystemEvaluator evaluator = new SystemEvaluator();
+    private SystemCatalog() {}
 
     /** Returns true if {@code sql} reads a system table, or reads no table and calls a system function. */
     public static boolean isSystemQuery(SqlText sql, Catalog catalog) {
@@ -54,24 +56,31 @@ public final class SystemCatalog {
                 && !(CatalogLookup.collectDefinitions(catalog).get(name) instanceof Definition.View);
     }
 
-    public List<Column> describeColumns(SqlText sql, SessionContext context) {
+    public static List<Column> describeColumns(SqlText sql, SessionContext context) {
         try {
-            return evaluator
-                    .evaluateQuery(createDatabase(sql, context), SystemDatabase.Output.COLUMNS)
-                    .columns();
+            return SystemEvaluator.evaluateQuery(new SystemDatabase.Request(rewriteQuery(sql), context.user(), null))
+                    .columns()
+                    .stream()
+                    .map(SystemDatabase.ResultColumn::toColumn)
+                    .toList();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
         }
     }
 
-    public List<List<@Nullable Object>> readRows(SqlText sql, SessionContext context) throws InterruptedException {
-        return evaluator
-                .evaluateQuery(createDatabase(sql, context), SystemDatabase.Output.ROWS)
+    public static List<List<@Nullable Object>> readRows(SqlText sql, SessionContext context)
+            throws InterruptedException {
+        String query = rewriteQuery(sql);
+        SystemRows rows = new SystemRows(context);
+        Map<String, List<List<?>>> rowsByTable = new HashMap<>();
+        SystemSchema.listRequiredDefinitions(query)
+                .forEach(definition -> rowsByTable.put(definition.name(), rows.listRows(definition.name())));
+        return SystemEvaluator.evaluateQuery(new SystemDatabase.Request(query, context.user(), rowsByTable))
                 .rows();
     }
 
-    private static SystemDatabase createDatabase(SqlText sql, SessionContext context) {
-        return new SystemDatabase(context, SelectRewriter.rewriteQuery(SyntaxNode.parseNodes(sql)));
+    private static String rewriteQuery(SqlText sql) {
+        return SelectRewriter.rewriteQuery(SyntaxNode.parseNodes(sql));
     }
 }

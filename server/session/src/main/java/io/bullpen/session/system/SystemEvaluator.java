@@ -1,95 +1,95 @@
 package io.bullpen.session.system;
 
-import com.sun.management.ThreadMXBean;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.session.value.ResultTable;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.io.ObjectInputFilter;
+import java.io.ObjectInputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import org.h2.api.ErrorCode;
-import org.h2.jdbc.JdbcException;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the concurrency, time and memory of the H2 queries of a coordinator. H2 has no memory limit, so each query runs
- * on a platform thread, whose allocations the JVM counts, and the session's thread cancels it.
+ * Runs {@link SystemDatabase} in a child process, which stays for later queries. H2 has no memory limit and cannot be canceled
+ * while it compiles a query, so only a heap of its own protects the coordinator.
  */
 final class SystemEvaluator {
-    private static final int MAX_CONCURRENT_QUERIES = 2;
-    private static final int MAX_ALLOCATED_MEBIBYTES = 128;
+    private static final int HEAP_MEBIBYTES = 96;
+    private static final int MAX_RESULT_MEBIBYTES = 16;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private static final ObjectInputFilter RESPONSE_FILTER = ObjectInputFilter.Config.createFilter(
+            "maxbytes=%d;java.lang.*;java.util.*;io.bullpen.**;!*".formatted(MAX_RESULT_MEBIBYTES << 20));
 
-    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_QUERIES, true);
+    /** The most recently used comes first, so the second process starts only for concurrent queries. */
+    private static final BlockingDeque<SystemEvaluator> IDLE_EVALUATORS =
+            new LinkedBlockingDeque<>(List.of(new SystemEvaluator(), new SystemEvaluator()));
 
-    ResultTable evaluateQuery(SystemDatabase database, SystemDatabase.Output output) throws InterruptedException {
-        AtomicLong allocationLimit = new AtomicLong(Long.MAX_VALUE);
-        FutureTask<ResultTable> task = new FutureTask<>(() -> {
-            try {
-                return database.runQuery(
-                        output,
-                        () -> allocationLimit.set(
-                                THREADS.getCurrentThreadAllocatedBytes() + ((long) MAX_ALLOCATED_MEBIBYTES << 20)));
-            } finally {
-                permits.release();
-            }
-        });
-        permits.acquire();
-        Thread thread = Thread.ofPlatform().daemon().name("system-query").start(task);
-        long startNanos = System.nanoTime();
+    private @Nullable Process process;
+
+    private SystemEvaluator() {}
+
+    static SystemDatabase.Rows evaluateQuery(SystemDatabase.Request request) throws InterruptedException {
+        SystemEvaluator evaluator = IDLE_EVALUATORS.takeFirst();
         try {
-            while (!thread.join(POLL_INTERVAL)) {
-                if (THREADS.getThreadAllocatedBytes(thread.threadId()) > allocationLimit.get()
-                        || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-                    throw new QueryException(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "the query of system tables needs more than %d MiB or %d s; add a filter or a join condition"
-                                    .formatted(MAX_ALLOCATED_MEBIBYTES, TIMEOUT.toSeconds()));
-                }
-            }
-            return task.get();
-        } catch (ExecutionException e) {
-            throw translateFailure(Objects.requireNonNull(e.getCause()));
+            return switch (evaluator.callProcess(request)) {
+                case SystemDatabase.Rows rows -> rows;
+                case SystemDatabase.Failure failure -> throw new QueryException(failure.state(), failure.message());
+            };
         } finally {
-            if (thread.isAlive()) {
-                Thread.startVirtualThread(() -> cancelUntilFinished(database, thread));
+            IDLE_EVALUATORS.addFirst(evaluator);
+        }
+    }
+
+    private SystemDatabase.Response callProcess(SystemDatabase.Request request) throws InterruptedException {
+        Process child = process != null && process.isAlive() ? process : startProcess();
+        process = null;
+        FutureTask<SystemDatabase.Response> call = new FutureTask<>(() -> {
+            SystemDatabase.writeMessage(child.getOutputStream(), request);
+            ObjectInputStream input = new ObjectInputStream(child.getInputStream());
+            input.setObjectInputFilter(RESPONSE_FILTER);
+            return (SystemDatabase.Response) input.readObject();
+        });
+        Thread.ofPlatform().daemon().name("system-query").start(call);
+        try {
+            SystemDatabase.Response response = call.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            process = child;
+            return response;
+        } catch (ExecutionException | TimeoutException _) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the query of system tables needs more than %d MiB or %d s, or its result more than %d MiB; add a filter or a join condition"
+                            .formatted(HEAP_MEBIBYTES, TIMEOUT.toSeconds(), MAX_RESULT_MEBIBYTES));
+        } finally {
+            if (process == null) {
+                child.destroyForcibly();
             }
         }
     }
 
-    /** Repeats the request, because H2 ignores one that precedes the execution. */
-    private static void cancelUntilFinished(SystemDatabase database, Thread thread) {
-        while (thread.isAlive()) {
-            thread.interrupt();
-            database.cancelQuery();
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    private static Process startProcess() {
+        ProcessBuilder builder = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx" + HEAP_MEBIBYTES + "m",
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        // The standard output carries the responses.
+                        "-Xlog:disable",
+                        SystemDatabase.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        try {
+            return builder.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-    }
-
-    private static RuntimeException translateFailure(Throwable failure) {
-        if (failure instanceof StackOverflowError) {
-            return new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "query is nested too deeply; flatten it");
-        }
-        if (failure.getCause() instanceof QueryException functionError) {
-            return functionError;
-        }
-        if (!(failure instanceof JdbcException error)) {
-            return new IllegalStateException(failure);
-        }
-        SqlState state = switch (error.getErrorCode()) {
-            case ErrorCode.COLUMN_NOT_FOUND_1 -> SqlState.UNDEFINED_COLUMN;
-            case ErrorCode.TABLE_OR_VIEW_NOT_FOUND_1,
-                    ErrorCode.TABLE_OR_VIEW_NOT_FOUND_DATABASE_EMPTY_1,
-                    ErrorCode.TABLE_OR_VIEW_NOT_FOUND_WITH_CANDIDATES_2 -> SqlState.UNDEFINED_TABLE;
-            case ErrorCode.SYNTAX_ERROR_1, ErrorCode.SYNTAX_ERROR_2 -> SqlState.SYNTAX_ERROR;
-            default -> SqlState.FEATURE_NOT_SUPPORTED;
-        };
-        return new QueryException(state, "the query of system tables failed: " + error.getOriginalMessage());
     }
 }

@@ -8,6 +8,7 @@
  * </pre>
  *
  * <p>Two independent measures keep clients from files and Java code. The rewriters emit only listed keywords and
- * functions, and the query runs as an H2 user whose only privilege is SELECT.
+ * functions, and the query runs as an H2 user whose only privilege is SELECT. It runs in a child process, which bounds its
+ * memory and time.
  */
 package io.bullpen.session.system;

@@ -4,7 +4,6 @@
 CREATE ALIAS format_type FOR 'io.bullpen.session.system.JavaFunctions.formatType';
 CREATE ALIAS matches_pattern FOR 'io.bullpen.session.system.JavaFunctions.matchesPattern';
 CREATE ALIAS parse_name FOR 'io.bullpen.session.system.JavaFunctions.parseName';
-CREATE ALIAS replace_text FOR 'io.bullpen.session.system.JavaFunctions.replaceText';
 CREATE ALIAS join_elements FOR 'io.bullpen.session.system.JavaFunctions.joinElements';
 
 -- Tables that SystemRows fills, starting with the first column.

@@ -420,7 +420,8 @@ final class SimulatedClient {
 
     private String drawCreation(String name, String query, String start) {
         boolean supportsTimeSlices =
-                Stream.of("DESCRIPTOR(", "SESSION(", "EMA(").noneMatch(query::contains) && streams.size() == 1;
+                Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "JOIN events").noneMatch(query::contains)
+                        && streams.size() == 1;
         String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";
         return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s', 'max-state' = '%s') AS %s"

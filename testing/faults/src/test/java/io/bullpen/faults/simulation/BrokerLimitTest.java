@@ -3,10 +3,17 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.dataflow.protocol.TaskStatus;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Quotas and refusals of the log delay output, and stop no node. */
 class BrokerLimitTest extends ClusterFixture {
+    /** A fetch of this heap has at most 4,096 records. */
+    BrokerLimitTest() {
+        super(1 << 24);
+    }
+
     @Test
     void keepsItsLeaderAndGenerationUnderAQuota() {
         startCluster("1 h");
@@ -26,6 +33,38 @@ class BrokerLimitTest extends ClusterFixture {
         assertThat(getGenerationNumber()).isEqualTo(generation);
         simulator.runFor(80_000);
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void readsNoPartitionFarAheadOfTheStepsUnderAQuota() {
+        startCluster("off");
+        runFeed(2000);
+
+        log.throttleClients(1, 10_000);
+        for (int index = 0; index < 80; index++) {
+            appendEvent(0, 0);
+            simulator.runFor(100);
+        }
+
+        assertThat(countReadRecords("totals")).isLessThan(40 + 20);
+        simulator.runFor(4000);
+        assertThat(countReadRecords("totals")).isEqualTo(40 + 80);
+    }
+
+    @Test
+    void slowsACatchUpDataflowAndNotThePrimaryUnderAQuota() {
+        startCluster("off");
+        IntStream.range(0, 30_000).forEach(_ -> appendEvent(0, 0));
+        runFeed(3000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT event_time FROM events");
+
+        log.throttleClients(1, 10_000);
+        runFeed(9000);
+
+        assertOutputIsCurrent("totals");
+        assertThat(countReadRecords("history")).isLessThan(countReadRecords("totals") - 100);
+        runFeed(30_000);
+        assertOutputIsCurrent("history");
     }
 
     @Test
@@ -55,5 +94,11 @@ class BrokerLimitTest extends ClusterFixture {
 
     private int getGenerationNumber() {
         return getCatalog().listDataflows("events").getFirst().generation().number();
+    }
+
+    private long countReadRecords(String query) {
+        return getProgress(query).progress().listPartitions().stream()
+                .mapToLong(TaskStatus.PartitionStatus::nextOffset)
+                .sum();
     }
 }

@@ -73,6 +73,33 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
+    void failsTheLargestQueryIfItsCheckpointFitsNeitherTheMemoryNorTheDisk() throws IOException {
+        Files.delete(directory.resolve("spill"));
+        startCluster("off");
+        execute(
+                "CREATE QUERY small AS SELECT COUNT(*) OVER (ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events");
+        for (int round = 0; round < 15; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        runFeed(8000);
+
+        cluster.getProcess("worker").kill();
+        blockSpillDirectory();
+        cluster.startWorker("worker", 1);
+        runFeed(40_000);
+
+        assertThat(getProgress("totals").explainState()).contains("neither the memory nor the disk");
+        assertOutputIsCurrent("small");
+
+        Files.delete(directory.resolve("spill"));
+        execute("ALTER QUERY totals RESUME");
+        runFeed(15_000);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void spreadsTheWindowsOfAWatermarkJumpOverSteps() {
         startClusterWithoutQuery("off");
         execute("""

@@ -97,6 +97,55 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
+    void resumesAReplacementWithEmptyStateThatHadBegunSinceTheCheckpoint() {
+        cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
+        runFeed(1000);
+        execute("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS "
+                + getProgress("sums").entry().sql());
+        runFeed(2000);
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        log.setWritable(TOPIC, true);
+
+        executeAfterCompletion("ALTER QUERY sums RESUME");
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().omissions()).isEmpty();
+        assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesAllRowsOfAnOpenWindowToASuccessorWithoutWindows(boolean successorFails) {
+        String topic = "bullpen.results.minutes";
+        execute("""
+                CREATE QUERY minutes WITH ('start' = 'earliest') AS SELECT name, COUNT(*) AS total
+                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE))
+                GROUP BY name, window_start, window_end""");
+        log.setWritable(topic, false);
+        while (getCatalog().failures().isEmpty()) {
+            runFeed(5000);
+        }
+        assertFailsAlone("minutes", "denies writes");
+        QueryFailure failure = getCatalog().failures().getFirst();
+        assertThat(failure.computeEndNanos()).isGreaterThan(failure.startNanos());
+
+        log.setWritable(topic, !successorFails);
+        executeAfterCompletion("CREATE OR REPLACE QUERY minutes AS " + TOTALS);
+        if (successorFails) {
+            assertFailsAlone("minutes", "denies writes");
+            log.setWritable(topic, true);
+            executeAfterCompletion("ALTER QUERY minutes RESUME");
+        }
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords(topic)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
     void continuesOnlyAfterAGapIfTheOutputCannotBeCompleted() {
         failWithPartialOutput();
 

@@ -64,6 +64,11 @@ record FailureIntervals(Catalog catalog) {
             if (entry.hasOutput()
                     && entry.endNanos() >= failure.startNanos()
                     && coveredNanos < failure.computeEndNanos()) {
+                if (entry.outputStartNanos() == failure.plannedEndNanos()) {
+                    // A replacement had taken effect here before the failure.
+                    plans.clear();
+                    historyStarts.clear();
+                }
                 plans.add(entry.query().plan());
                 historyStarts.add(CutTimes.findReplayStart(
                         entry.query().plan(), entry.query().startNanos(), failure.startNanos()));

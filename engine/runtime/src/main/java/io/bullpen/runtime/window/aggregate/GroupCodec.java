@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot encoding of groups. The header names the states, so a reader with other calls finds those it shares.
@@ -31,6 +32,7 @@ public final class GroupCodec {
     private final List<SharedAccumulator> accumulators;
     private final ByteWriter header = new ByteWriter();
     private ByteWriter buffer = new ByteWriter();
+    private AggregateTable.@Nullable Input completeInput;
 
     GroupCodec(GroupStore store, List<SharedAccumulator> accumulators) {
         this.store = store;
@@ -82,7 +84,9 @@ public final class GroupCodec {
                         stateIndexes.add(stateIndexByName.get(name));
                     });
         }
-        AggregateTable.Input input = BatchAdder.bindOwnPartials(store, restored);
+        AggregateTable.Input input = restored.size() == accumulators.size()
+                ? getCompleteInput()
+                : BatchAdder.bindOwnPartials(store, restored);
         return (writtenCount, rows, groups, paneStart) -> {
             List<ByteSlice> states =
                     Stream.generate(source::readSlice).limit(stateCount).toList();
@@ -93,6 +97,14 @@ public final class GroupCodec {
                 input.addRows(GroupedRows.ofAllRows(groups, rows.length));
             }
         };
+    }
+
+    /** Is kept, because each page of evicted keys has a header. */
+    private AggregateTable.Input getCompleteInput() {
+        if (completeInput == null) {
+            completeInput = BatchAdder.bindOwnPartials(store, accumulators);
+        }
+        return completeInput;
     }
 
     private static List<Vector> listStoredPartials(SharedAccumulator shared) {
