@@ -44,7 +44,8 @@ final class ColumnSample {
             LogService log, Executor executor, StreamEntry stream, List<OffsetRange> ranges, Consumer<String> notices) {
         StreamTable table = stream.table();
         ColumnSample sample = new ColumnSample(table);
-        StreamEntry widened = stream.withTable(table.withColumns(widenColumns(table), table.sources()));
+        // In a schema that is derived from the columns, another scale would change the meaning of the bytes.
+StreamEntry widened = hasDerivedSchema(table) ? stream : stream.withTable(table.withColumns(widenColumns(table), table.sources()));
         Vector[] row = TopicScanner.createColumns(widened);
         TopicScanner.Visitor visitor = (_, _, kind, _) -> {
             if (kind == RecordClassifier.Kind.ROW) {
@@ -55,7 +56,9 @@ final class ColumnSample {
                 .thenRun(() -> sample.reportColumns(notices));
     }
 
-    /** An expression is compiled for the declared types, so its columns keep them. */
+    private static boolean hasDerivedSchema(StreamTable table) { return RecordFormat.of(table.format()).formatSourceSchema(table) != null; }
+
+/** An expression is compiled for the declared types, so its columns keep them. */
     private static List<Column> widenColumns(StreamTable table) {
         Set<String> fixedNames = new HashSet<>();
         for (int index = 0; index < table.columns().size(); index++) {
@@ -99,7 +102,7 @@ final class ColumnSample {
                                 .formatted(table.columns().get(index).name(), rowCount, table.topic()));
             }
         }
-        if (rowCount > 0 && RecordFormat.of(table.format()).formatSourceSchema(table) != null) {
+        if (rowCount > 0 && hasDerivedSchema(table)) {
             notices.accept(
                     "table \"%s\" reads fields by position; unless the producer uses the schema that DESCRIBE shows, give its schema in 'avro-schema'"
                             .formatted(table.name()));
