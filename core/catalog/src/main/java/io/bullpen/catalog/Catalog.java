@@ -366,7 +366,7 @@ public record Catalog(
                 .toList();
     }
 
-    /** Returns the dataflows that run no {@code retained} query and commit no side outputs for one, oldest first. */
+    /** Returns the dataflows that run no {@code retained} query, and are needed for neither the merge nor the side outputs of one, oldest first. */
     public List<DataflowEntry> listUnusedDataflows(Predicate<QueryEntry> retained) {
         Set<Integer> usedIds = queries.values().stream()
                 .filter(retained)
@@ -379,7 +379,7 @@ public record Catalog(
         return dataflows.values().stream()
                 .filter(dataflow -> !usedIds.contains(dataflow.id()) && !dataflow.isSideOutputPass())
                 .filter(dataflow -> !replayedGroups.contains(dataflow.getGroup())
-                        || dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty)
+                        || (!dataflow.primary() && dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty))
                         || dataflow.error() != null)
                 .toList();
     }

@@ -1,6 +1,6 @@
 package io.bullpen.session.change;
 
-/** The coordinator has merged or suspended a query since the statement was validated, so it must start again. */
+/** The coordinator has changed a query or added a dataflow since the statement was validated, so it must start again. */
 final class CatalogChangedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 }

@@ -158,7 +158,7 @@ public final class CatalogEditor {
         return result.copy();
     }
 
-    /** Each repetition follows a merge or a suspension, and only statements can add to those that are possible. */
+    /** Each repetition follows a merge, a suspension or the start of a side-output pass, all of which are rare. */
     private <T> CompletableFuture<T> runStatement(
             Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
         return statement
