@@ -53,6 +53,19 @@ Negative seeds have three streams, pause whole streams for up to 12 s, and run e
 | --- | ---: | --- |
 | -40 to -1 | 4 | `'latest'` records no arrival bound while another dataflow reads the stream, and its scan skipped records from a fast clock. The new start point then made them count as accepted, and two dataflows disagreed about the watermark. This was possible before, but only after a failed primary had been removed. The start point now precedes the first undecided record. |
 | -340 to -41 | 2 | A pass started where its owner had stalled, which retention had passed. The design had dismissed that as rare. It is what happens when a query is dropped after a quiet weekend. A pass now reads its owner's archive, which is kept until it ends. |
+| -500 to -321 | 1 | The verifier was wrong. It required late records from the first start of any query, also between the end of a stream's only query and the start of the next, where nothing reads. It now requires a record that some query must have passed. |
+
+Reading the code again found one more: a primary without queries was kept for its catch-up dataflow only because it owned side outputs. Once another set could own them,
+the catch-up dataflow would have had nothing to merge into.
+
+## Real processes
+
+Both runs were on a shared machine with a load average of 20 to 50, so they say nothing about speed.
+
+| Run | Result |
+| --- | --- |
+| An `ASOF JOIN`, a union and a filter over 100,000 and 3,000 records/s for 50 s, with a 15 s pause of the smaller stream and a worker kill | `verify` matched 413,306 rows and 620 late records, a key sample matched, and `audit` passed |
+| The fault test with `kill-worker`, `pause-second-stream` and `kill-worker-then-leader`, without the latency check | All checks passed, on 638,135 rows of 16 queries |
 
 ## The verifier
 

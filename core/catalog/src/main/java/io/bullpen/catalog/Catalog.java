@@ -379,7 +379,8 @@ public record Catalog(
         return dataflows.values().stream()
                 .filter(dataflow -> !usedIds.contains(dataflow.id()) && !dataflow.isSideOutputPass())
                 .filter(dataflow -> !replayedGroups.contains(dataflow.getGroup())
-                        || (!dataflow.primary() && dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty))
+                        || (!dataflow.primary()
+                                && dataflow.sideOutputRanges().values().stream().allMatch(List::isEmpty))
                         || dataflow.error() != null)
                 .toList();
     }

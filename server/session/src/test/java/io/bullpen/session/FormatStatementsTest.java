@@ -33,13 +33,13 @@ class FormatStatementsTest extends SessionFixture {
     }
 
     @Test
-void reportsNoRoundingOfADecimalThatIsReadByPosition() throws Exception {
-appendValue("trades", 0, "\2\7\2A\0");
-execute(CREATE_TRADES.replace("json", "avro").replace("(symbol", "(price DECIMAL(18, 4) NOT NULL, symbol"));
-assertThat(notices).singleElement().asString().contains("reads fields by position");
-}
+    void reportsNoRoundingOfADecimalThatIsReadByPosition() throws Exception {
+        appendValue("trades", 0, "\2\7\2A\0");
+        execute(CREATE_TRADES.replace("json", "avro").replace("(symbol", "(price DECIMAL(18, 4) NOT NULL, symbol"));
+        assertThat(notices).singleElement().asString().contains("reads fields by position");
+    }
 
-@Test
+    @Test
     void refusesSchemaThatCannotApply() {
         assertFails(
                 CREATE_TRADES.replace("'json'", "'json', 'avro-schema' = '\"long\"'"),

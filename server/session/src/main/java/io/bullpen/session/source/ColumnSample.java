@@ -45,7 +45,9 @@ final class ColumnSample {
         StreamTable table = stream.table();
         ColumnSample sample = new ColumnSample(table);
         // In a schema that is derived from the columns, another scale would change the meaning of the bytes.
-StreamEntry widened = hasDerivedSchema(table) ? stream : stream.withTable(table.withColumns(widenColumns(table), table.sources()));
+        StreamEntry widened = hasDerivedSchema(table)
+                ? stream
+                : stream.withTable(table.withColumns(widenColumns(table), table.sources()));
         Vector[] row = TopicScanner.createColumns(widened);
         TopicScanner.Visitor visitor = (_, _, kind, _) -> {
             if (kind == RecordClassifier.Kind.ROW) {
@@ -56,9 +58,11 @@ StreamEntry widened = hasDerivedSchema(table) ? stream : stream.withTable(table.
                 .thenRun(() -> sample.reportColumns(notices));
     }
 
-    private static boolean hasDerivedSchema(StreamTable table) { return RecordFormat.of(table.format()).formatSourceSchema(table) != null; }
+    private static boolean hasDerivedSchema(StreamTable table) {
+        return RecordFormat.of(table.format()).formatSourceSchema(table) != null;
+    }
 
-/** An expression is compiled for the declared types, so its columns keep them. */
+    /** An expression is compiled for the declared types, so its columns keep them. */
     private static List<Column> widenColumns(StreamTable table) {
         Set<String> fixedNames = new HashSet<>();
         for (int index = 0; index < table.columns().size(); index++) {

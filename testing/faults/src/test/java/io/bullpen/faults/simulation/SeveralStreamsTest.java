@@ -121,18 +121,18 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
-void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
-runBothFeeds(3000);
-execute("CREATE QUERY recent AS " + TOTALS);
-execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
-execute("DROP QUERY recent");
-runBothFeeds(10_000);
+    void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
+        runBothFeeds(3000);
+        execute("CREATE QUERY recent AS " + TOTALS);
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        execute("DROP QUERY recent");
+        runBothFeeds(10_000);
 
-assertOutputIsCurrent("totals");
-assertOutputEqualsReference();
-}
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
 
-@Test
+    @Test
     void advancesAnIdleStreamThatHasNeverHadARecord() {
         execute("ALTER TABLE quotes SET ('idle-timeout' = '1 s')");
         runFeed(8000);

@@ -3,6 +3,7 @@ package io.bullpen.reference.source;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -60,19 +61,19 @@ public record SourceSnapshot(
         return new SourceSnapshot(table, newRanges, advances, arrivalBounds, schemaHistory);
     }
 
-    /** Returns the lowest point at which a query began to read {@code partition} of {@code table}. */
-    public static Optional<SourcePoint> findFirstPoint(Catalog catalog, String table, int partition) {
-        return catalog.queries().values().stream()
-                .flatMap(entry -> DataflowInput.listInputs(entry.query().plan()).stream()
-                        .filter(input -> input.table().equals(table))
-                        .map(input ->
-                                SourcePoint.selectPoint(input.selectPoints(catalog.listStartPoints(entry)), partition)))
-                .min(Comparator.comparingLong(SourcePoint::offset));
+    /** Returns the point at which {@code entry} began to read {@code partition} of {@code table}, if it reads that stream. */
+    public static Optional<SourcePoint> findQueryStart(Catalog catalog, QueryEntry entry, String table, int partition) {
+        return DataflowInput.listInputs(entry.query().plan()).stream()
+                .filter(input -> input.table().equals(table))
+                .findFirst()
+                .map(input -> SourcePoint.selectPoint(input.selectPoints(catalog.listStartPoints(entry)), partition));
     }
 
     /** Without the first records of a partition, its watermark is known only from a recorded point onward. */
     private static SourcePoint findStartPoint(Catalog catalog, StreamTable table, int partition, long firstOffset) {
-        return findFirstPoint(catalog, table.name(), partition)
+        return catalog.queries().values().stream()
+                .flatMap(entry -> findQueryStart(catalog, entry, table.name(), partition).stream())
+                .min(Comparator.comparingLong(SourcePoint::offset))
                 .filter(point -> point.offset() >= firstOffset)
                 .orElseThrow(() -> new QueryException(
                         SqlState.DATA_CORRUPTED,

@@ -3,22 +3,29 @@ package io.bullpen.reference.verification;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.SourcePoint;
 import io.bullpen.reference.source.MergedScan;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.source.SourceSnapshot;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Set;
 
 /** Compares the late and rejected outputs of one stream with the reference's classification. */
 final class SideOutputComparison {
     private final String table;
     private final TopicComparison late;
     private final TopicComparison rejected;
-    /** By source partition, the offset from which the side outputs must be complete. No query need read below it. */
-    private final long[] firstRequiredOffsets;
+    /** By source partition, where the side outputs must be complete. */
+    private final List<Set<ReadRange>> requiredRanges = new ArrayList<>();
+
+    /** A query reads from {@code startOffset} until the partition's watermark reaches {@code endNanos}. */
+    private record ReadRange(long startOffset, long endNanos) {
+        boolean contains(RecordOutcome.Excluded excluded) {
+            return excluded.record().offset() >= startOffset && excluded.watermarkNanos() < endNanos;
+        }
+    }
 
     /** Records are required only while a query on {@code inputs}, which include {@code table}, is running. */
     SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
@@ -28,25 +35,21 @@ final class SideOutputComparison {
         rejected = TopicComparison.ofSideOutput(
                 context, context.namespace().getRejectedPartition(table), SideRecords::normalizeExcluded);
         Catalog catalog = context.catalog();
-        OptionalLong startNanos = catalog.queries().values().stream()
-                .filter(entry -> entry.endNanos() == QueryEntry.NO_END
-                        && DataflowInput.listInputs(entry.query().plan()).equals(inputs))
-                .mapToLong(entry -> entry.query().startNanos())
-                .min();
-        firstRequiredOffsets = new long[catalog.getStream(table).partitionCount()];
-        if (startNanos.isEmpty()) {
-            Arrays.fill(firstRequiredOffsets, Long.MAX_VALUE);
-        } else if (startNanos.getAsLong() > Long.MIN_VALUE) {
-            Arrays.setAll(
-                    firstRequiredOffsets,
-                    partition -> SourceSnapshot.findFirstPoint(catalog, table, partition)
-                            .map(SourcePoint::offset)
-                            .orElse(0L));
+        boolean running = catalog.queries().values().stream()
+                .anyMatch(entry -> entry.endNanos() == QueryEntry.NO_END
+                        && DataflowInput.listInputs(entry.query().plan()).equals(inputs));
+        for (int partition = 0; partition < catalog.getStream(table).partitionCount(); partition++) {
+            long firstOffset = new RecordedGaps(catalog).findFirstCoveredOffset(table, partition);
+            Set<ReadRange> ranges = new HashSet<>();
+            for (QueryEntry entry : catalog.queries().values()) {
+                if (running && entry.getEntryNanos() < entry.endNanos()) {
+                    SourceSnapshot.findQueryStart(catalog, entry, table, partition)
+                            .ifPresent(start ->
+                                    ranges.add(new ReadRange(Math.max(start.offset(), firstOffset), entry.endNanos())));
+                }
+            }
+            requiredRanges.add(ranges);
         }
-        RecordedGaps gaps = new RecordedGaps(catalog);
-        Arrays.setAll(
-                firstRequiredOffsets,
-                partition -> Math.max(firstRequiredOffsets[partition], gaps.findFirstCoveredOffset(table, partition)));
     }
 
     TopicComparison getLate() {
@@ -59,7 +62,9 @@ final class SideOutputComparison {
 
     void compareRecords(MergedScan.Batch batch) {
         for (RecordOutcome.Excluded excluded : batch.excludedRecords().getOrDefault(table, List.of())) {
-            expectRecord(excluded, excluded.record().offset() >= firstRequiredOffsets[excluded.partition()]);
+            expectRecord(
+                    excluded,
+                    requiredRanges.get(excluded.partition()).stream().anyMatch(range -> range.contains(excluded)));
         }
         batch.optionalRecords()
                 .getOrDefault(table, List.of())
