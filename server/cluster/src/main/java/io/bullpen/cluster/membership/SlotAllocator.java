@@ -46,6 +46,7 @@ final class SlotAllocator {
      */
     private record Load(int olderCount, int activeCount, int standbyCount, int catchUpCount) {
         static final Load NONE = new Load(0, 0, 0, 0);
+        static final Load CATCH_UP = new Load(0, 0, 0, 1);
         static final Comparator<Load> ORDER = Comparator.comparingInt(Load::olderCount)
                 .thenComparingInt(Load::activeCount)
                 .thenComparingInt(load -> load.standbyCount + load.catchUpCount);
@@ -78,8 +79,10 @@ final class SlotAllocator {
             if (other.id() != dataflow.id() && generation != null) {
                 addLoad(
                         generation,
-                        other.primary() ? new Load(other.id() < dataflow.id() ? 1 : 0, 1, 0, 0) : new Load(0, 0, 0, 1));
-                generation.standbys().forEach(standby -> addLoad(standby, new Load(0, 0, 1, 0)));
+                        other.primary() ? new Load(other.id() < dataflow.id() ? 1 : 0, 1, 0, 0) : Load.CATCH_UP);
+                generation
+                        .standbys()
+                        .forEach(standby -> addLoad(standby, other.primary() ? new Load(0, 0, 1, 0) : Load.CATCH_UP));
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -9,18 +8,14 @@ import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StandbyPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(StandbyPolicy.class);
-    /** The longest wait for a new checkpoint. It exceeds the default checkpoint interval. */
-    private static final int CHECKPOINT_WAIT_MILLIS = 8000;
     /** A dataflow that has not moved by then is restarted. A worker that drains waits longer than this. */
     private static final int HANDOVER_TIMEOUT_MILLIS = 20_000;
     /** The timeout while no worker of the active generation is about to exit. */
@@ -43,24 +36,20 @@ final class StandbyPolicy {
 
     private final Scope term;
     private final Membership membership;
-    private final GenerationPreparer preparer;
+    private final StartCheckpoint startCheckpoint;
     private final BiConsumer<String, NodeMessage> sender;
     private final RestartBackoff backoff = new RestartBackoff();
     private final Map<Integer, StandbyMonitor> monitors = new HashMap<>();
     private final SampledValue placement = new SampledValue();
-    private @Nullable CheckpointWait checkpointWait;
-    private @Nullable CompletableFuture<Checkpoint> checkpointRead;
-    private long nextPingMillis = Long.MIN_VALUE;
 
-    /** The next generation starts when the dataflow has a checkpoint after {@code checkpointNanos}. */
-    private record CheckpointWait(long checkpointNanos, long deadlineMillis) {}
+    private long nextPingMillis = Long.MIN_VALUE;
 
     /** {@code sender} takes the address of a worker and a message. */
     StandbyPolicy(
             Scope term, Membership membership, GenerationPreparer preparer, BiConsumer<String, NodeMessage> sender) {
         this.term = term;
         this.membership = membership;
-        this.preparer = preparer;
+        startCheckpoint = new StartCheckpoint(term, preparer, sender);
         this.sender = sender;
     }
 
@@ -128,7 +117,13 @@ final class StandbyPolicy {
                         || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
             return Optional.of(new DataflowChange.ProposeGeneration());
         }
-        Optional<List<Generation.TaskSlot>> slots = moving
+        return pollAddition(catalog, dataflow, active, status, allocator);
+    }
+
+    /** Returns a missing successor or replica, or a restart if a dataflow with a backlog has to move. */
+    private Optional<DataflowChange> pollAddition(
+            Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status, SlotAllocator allocator) {
+        Optional<List<Generation.TaskSlot>> slots = !allocator.isWellPlaced(active)
                 ? Optional.of(allocator.chooseSuccessorSlots(active))
                         .filter(_ -> active.standbys().isEmpty())
                 : allocator.chooseReplicaSlots().filter(_ -> !hasBacklog(dataflow, status));
@@ -136,23 +131,22 @@ final class StandbyPolicy {
                 || !membership.isSettled()
                 || !status.isRunning(dataflow)
                 || !backoff.allowsStart(term.getElapsedMillis())) {
-            checkpointWait = null;
-            checkpointRead = null;
+            startCheckpoint.reset();
             return Optional.empty();
         }
-        if (isAwaitingCheckpoint(dataflow, active, status)) {
+        if (startCheckpoint.isAwaited(dataflow, active, status)) {
             return Optional.empty();
         }
         if (hasBacklog(dataflow, status)) {
             return Optional.of(new DataflowChange.ProposeGeneration());
         }
-        return pollCheckpoint(dataflow, status).map(checkpoint -> {
+        return startCheckpoint.pollCheckpoint(dataflow, status).map(checkpoint -> {
             LOGGER.info(
                     "Adding standby {} of dataflow {} with {} tasks",
                     active.lastNumber() + 1,
                     dataflow.id(),
                     slots.get().size());
-            checkpointWait = null;
+            startCheckpoint.reset();
             backoff.onStart(term.getElapsedMillis());
             return new DataflowChange.AddStandby(
                     SlotChanges.computeChanges(catalog.listAssignedSlots(), slots.get()), checkpoint);
@@ -173,37 +167,5 @@ final class StandbyPolicy {
                         .mapToLong(TaskStatus::countUnreadRecords)
                         .sum()
                 > MAX_BACKLOG_RECORDS;
-    }
-
-    /** A generation that starts right after a checkpoint replays least, and has most time before its files are deleted. */
-    private boolean isAwaitingCheckpoint(DataflowEntry dataflow, Generation active, ClusterStatus status) {
-        long checkpointNanos = status.findLatestCheckpoint(dataflow).timeNanos();
-        CheckpointWait wait = checkpointWait;
-        if (wait == null) {
-            wait = new CheckpointWait(checkpointNanos, term.getElapsedMillis() + CHECKPOINT_WAIT_MILLIS);
-            checkpointWait = wait;
-            sender.accept(
-                    active.tasks().getFirst().address(),
-                    new NodeMessage.CheckpointRequest(new TaskId(dataflow.id(), active.number(), 0)));
-        }
-        return checkpointNanos == wait.checkpointNanos()
-                && status.findCommittedNanos(dataflow) > checkpointNanos
-                && term.getElapsedMillis() < wait.deadlineMillis();
-    }
-
-    /** Reads again after a failure, and after a later checkpoint, below which the catalog may have been pruned. */
-    private Optional<Checkpoint> pollCheckpoint(DataflowEntry dataflow, ClusterStatus status) {
-        if (checkpointRead == null) {
-            checkpointRead = preparer.readCheckpoint(dataflow);
-        }
-        CompletableFuture<Checkpoint> read = checkpointRead;
-        if (read.isDone()) {
-            checkpointRead = null;
-        }
-        return Optional.of(read)
-                .filter(result -> result.state() == Future.State.SUCCESS)
-                .map(Future::resultNow)
-                .filter(checkpoint -> checkpoint.position().timeNanos()
-                        >= status.findLatestCheckpoint(dataflow).timeNanos());
     }
 }
