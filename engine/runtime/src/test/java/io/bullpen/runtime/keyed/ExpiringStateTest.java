@@ -1,29 +1,31 @@
 package io.bullpen.runtime.keyed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
-import java.util.ArrayList;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.physical.FilledWindows;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.runtime.OperatorHarness;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.data.Position;
-import java.util.Random;
 import io.bullpen.plan.expression.RankFunction;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
-import io.bullpen.plan.expression.SortKey;
-import io.bullpen.data.SqlType;
-import io.bullpen.runtime.Step;
-import java.util.stream.Stream;
 import io.bullpen.plan.physical.TopRows;
-import io.bullpen.plan.expression.Window;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.bullpen.runtime.OperatorHarness;
+import io.bullpen.runtime.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** The state of each operator stays bounded on a stream whose keys never return. */
 class ExpiringStateTest {
     private static final int KEYS_PER_STEP = 200;
@@ -39,23 +41,55 @@ class ExpiringStateTest {
         List<SortKey> newestFirst = List.of(new SortKey(PhysicalOperator.SEQUENCE, true, false));
         var call = new AggregateCall("max", AggregateFunction.MAX, TEXT, SqlType.VARCHAR);
         return Stream.of(
-                new TopRows(perStep, List.of(KEY), newestFirst, RankFunction.RANK, 5, List.of(TEXT), START, END, RANK, null),
-                new TopRows(wholeRun, List.of(), newestFirst, RankFunction.ROW_NUMBER, 5, List.of(TEXT), START, END, RANK, null),
+                new TopRows(
+                        perStep,
+                        List.of(KEY),
+                        newestFirst,
+                        RankFunction.RANK,
+                        5,
+                        List.of(TEXT),
+                        START,
+                        END,
+                        RANK,
+                        null),
+                new TopRows(
+                        wholeRun,
+                        List.of(),
+                        newestFirst,
+                        RankFunction.ROW_NUMBER,
+                        5,
+                        List.of(TEXT),
+                        START,
+                        END,
+                        RANK,
+                        null),
                 new SessionStarts(3, List.of(KEY), START, null),
                 new SessionGroups(3, List.of(new NamedExpression(KEY.name(), KEY)), START, END, List.of(call), null),
-                new FilledWindows(perStep, 3, List.of(KEY), START, END, List.of(new NamedExpression("carried", TEXT)), null));
+                new FilledWindows(
+                        perStep, 3, List.of(KEY), START, END, List.of(new NamedExpression("carried", TEXT)), null));
     }
 
     @ParameterizedTest
     @MethodSource("listOperators")
     void freesExpiredKeysAndStrings(PhysicalOperator.WholeKey plan) {
-        var harness = new OperatorHarness<>(new Random(1), (input, downstream) -> WholeKeyOperator.create(plan, input, downstream), List.of(PhysicalOperator.TIME));
+        var harness = new OperatorHarness<>(
+                new Random(1),
+                (input, downstream) -> WholeKeyOperator.create(plan, input, downstream),
+                List.of(PhysicalOperator.TIME));
         long resultCount = 0;
         long peakBytes = 0;
         for (long time = 0; time < 500; time++) {
             List<Map<String, Object>> rows = new ArrayList<>();
             for (long row = time * KEYS_PER_STEP; rows.size() < KEYS_PER_STEP; row++) {
-                rows.add(Map.of(KEY.name(), "key " + row, TEXT.name(), "text " + row, PhysicalOperator.TIME.name(), time, PhysicalOperator.SEQUENCE.name(), row));
+                rows.add(Map.of(
+                        KEY.name(),
+                        "key " + row,
+                        TEXT.name(),
+                        "text " + row,
+                        PhysicalOperator.TIME.name(),
+                        time,
+                        PhysicalOperator.SEQUENCE.name(),
+                        row));
             }
             Step step = new Step(Position.atTime(time), Position.atTime(time + 1), false);
             harness.getOperator().beginStep(step);

@@ -108,7 +108,7 @@ public final class Scenario {
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))
                 .toList();
-        client = new SimulatedClient(simulator, cluster, topics, seed);
+        client = new SimulatedClient(simulator, cluster, topics);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);

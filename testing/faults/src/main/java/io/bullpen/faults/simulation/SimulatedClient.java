@@ -60,10 +60,7 @@ final class SimulatedClient {
                     + " GROUP BY window_start, window_end",
             "SELECT name, MAX(s) OVER (PARTITION BY name ORDER BY window_time ROWS 2 PRECEDING) AS v FROM " + SUMS,
             "SELECT name, window_end, s FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY s DESC) AS r FROM "
-                    + SUMS + ") WHERE r <= 2");
-
-    /** Only odd seeds draw these, so the even seeds that tests name keep their scenarios when the list grows. */
-    private static final List<String> FURTHER_QUERIES = List.of(
+                    + SUMS + ") WHERE r <= 2",
             "SELECT name, SUM(twice(amount)) OVER (PARTITION BY name ORDER BY event_time ROWS 3 PRECEDING) AS v FROM small_amounts AS events",
             "SELECT * FROM permanent AS events",
             "SELECT l.name, l.amount - r.amount AS v FROM events l ASOF JOIN events r ON l.name = r.name AND l.event_time > r.event_time",
@@ -100,7 +97,6 @@ final class SimulatedClient {
     private static final String INTERVAL_JOIN =
             "SELECT l.name, l.amount, r.event_time FROM $1 l INNER JOIN $2 r ON l.name = r.name AND l.amount = r.amount AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time + INTERVAL '2' SECOND";
 
-    private final List<String> queries;
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final List<String> streams;
@@ -119,10 +115,7 @@ final class SimulatedClient {
     /** The options of the last {@code ALTER TABLE ... SET}. It is empty unless that statement was acknowledged. */
     private Map<String, String> expectedOptions = Map.of();
 
-    SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams, long seed) {
-        queries = seed % 2 == 0
-                ? QUERIES
-                : Stream.concat(QUERIES.stream(), FURTHER_QUERIES.stream()).toList();
+    SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams) {
         this.simulator = simulator;
         this.cluster = cluster;
         this.streams = streams;
@@ -142,11 +135,9 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
-        if (queries.containsAll(FURTHER_QUERIES)) {
             simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
             simulator.awaitResult(cluster.executeStatement(
                     "CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
-        }
         simulator.awaitResult(cluster.executeStatement(
                 drawCreation("permanent", drawQuery().replace("FROM permanent", "FROM events"), drawStart())));
     }
@@ -385,7 +376,7 @@ final class SimulatedClient {
 
     /** Returns a query on some of the {@code candidates}. */
     private String drawQuery(List<String> candidates) {
-        String query = queries.get(random.nextInt(queries.size()));
+        String query = QUERIES.get(random.nextInt(QUERIES.size()));
         if (streams.size() == 1) {
             return query;
         }

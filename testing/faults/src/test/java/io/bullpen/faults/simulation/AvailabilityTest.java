@@ -36,7 +36,7 @@ class AvailabilityTest {
             cluster.startCoordinator(name);
             simulator.runFor(2000);
         }
-        new SimulatedClient(simulator, cluster, List.of(SimulatedFeed.TOPIC), 0).createSchema();
+        new SimulatedClient(simulator, cluster, List.of(SimulatedFeed.TOPIC)).createSchema();
         simulator.awaitResult(cluster.executeStatement("CREATE QUERY amounts AS SELECT amount FROM events"));
         feed.scheduleRecords(FEED_MILLIS / 50, FEED_MILLIS);
         simulator.runFor(10_000);
