@@ -48,14 +48,17 @@ record WindowColumns(
     }
 
     /** Sessions with one end can have different starts, so that of a result is an ordinary column. */
+    private boolean determinesStart() {
+        return !(grouped && isSession());
+    }
+
     boolean isWindowColumn(Expression expression) {
-        return (ShiftedTime.of(expression).base().equals(start) && !(grouped && isSession()))
-                || identifiesWindow(expression);
+        return (ShiftedTime.of(expression).base().equals(start) && determinesStart()) || identifiesWindow(expression);
     }
 
     /** Returns true if {@code expression} increases from each window to the next. */
     boolean identifiesWindow(Expression expression) {
         Expression base = ShiftedTime.of(expression).base();
-        return base.equals(end) || (base.equals(start) && window.kind() != Window.Kind.CUMULATE && !isSession());
+        return base.equals(end) || (base.equals(start) && window.kind() != Window.Kind.CUMULATE && determinesStart());
     }
 }

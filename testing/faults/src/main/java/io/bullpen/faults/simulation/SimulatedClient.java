@@ -135,9 +135,9 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)"));
         simulator.awaitResult(reloadReferenceTable());
-            simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
-            simulator.awaitResult(cluster.executeStatement(
-                    "CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
+        simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
+        simulator.awaitResult(
+                cluster.executeStatement("CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
         simulator.awaitResult(cluster.executeStatement(
                 drawCreation("permanent", drawQuery().replace("FROM permanent", "FROM events"), drawStart())));
     }
@@ -410,9 +410,9 @@ final class SimulatedClient {
     }
 
     private String drawCreation(String name, String query, String start) {
-        boolean supportsTimeSlices =
-                Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "JOIN events").noneMatch(query::contains)
-                        && streams.size() == 1;
+        boolean supportsTimeSlices = Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "ASOF", "permanent")
+                        .noneMatch(query::contains)
+                && streams.size() == 1;
         String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";
         return "CREATE QUERY %s WITH ('start' = '%s', 'partitions' = '%d', 'partitioning' = '%s', 'max-state' = '%s') AS %s"

@@ -1,11 +1,14 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link LogicalNode.Over}. */
@@ -13,12 +16,20 @@ final class FrameAggregation implements RowOperator {
     private final List<OverCall> calls;
     private final KeyedInput input;
     private final Map<List<@Nullable Object>, FrameContents[]> framesByKey = new HashMap<>();
-    private final long sessionGapNanos;
-    private final Map<List<@Nullable Object>, Long> lastTimesByKey = new HashMap<>();
+
+    /** How long a key's frames outlast its last row, or {@link Frame#UNBOUNDED}. */
+    private final long maxIdleNanos;
+
+    /** Oldest first. */
+    private final SequencedMap<List<@Nullable Object>, Long> lastTimesByKey = new LinkedHashMap<>();
 
     FrameAggregation(LogicalNode.Over node, Interpreter interpreter, Parallelism parallelism) {
         calls = node.calls();
-        sessionGapNanos = node.sessionGapNanos();
+        long frameNanos = calls.stream()
+                .map(OverCall::frame)
+                .mapToLong(frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : Frame.UNBOUNDED)
+                .reduce(0, Math::max);
+        maxIdleNanos = node.sessionGapNanos() == 0 ? frameNanos : Math.min(frameNanos, node.sessionGapNanos() - 1);
         input = new KeyedInput(
                 interpreter.bindExpressions(node.keys()),
                 calls.stream()
@@ -36,8 +47,10 @@ final class FrameAggregation implements RowOperator {
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
         KeyedInput.forEachTime(input.evaluateRows(rows, output), peers -> {
-            if (sessionGapNanos > 0) {
-                peers.forEach(entry -> resetAfterGap(entry.row()));
+            if (maxIdleNanos != Frame.UNBOUNDED) {
+                removeIdleKeys(peers.getFirst().row().timeNanos());
+                peers.forEach(entry ->
+                        lastTimesByKey.putLast(entry.row().key(), entry.row().timeNanos()));
             }
             peers.forEach(entry -> appendRow(entry, /* includesLaterPeers= */ true));
             for (KeyedInput.Entry entry : peers) {
@@ -47,10 +60,10 @@ final class FrameAggregation implements RowOperator {
         });
     }
 
-    private void resetAfterGap(EventRow row) {
-        Long lastNanos = lastTimesByKey.put(row.key(), row.timeNanos());
-        if (lastNanos != null && Long.compareUnsigned(row.timeNanos() - lastNanos, sessionGapNanos) >= 0) {
-            framesByKey.remove(row.key());
+    private void removeIdleKeys(long timeNanos) {
+        while (!lastTimesByKey.isEmpty()
+                && Long.compareUnsigned(timeNanos - lastTimesByKey.firstEntry().getValue(), maxIdleNanos) > 0) {
+            framesByKey.remove(lastTimesByKey.pollFirstEntry().getKey());
         }
     }
 

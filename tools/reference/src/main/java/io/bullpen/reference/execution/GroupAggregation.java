@@ -2,14 +2,13 @@ package io.bullpen.reference.execution;
 
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Interpreter;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link LogicalNode.WindowAggregate} by adding each row to every window that contains it. */
@@ -19,9 +18,11 @@ final class GroupAggregation implements RowOperator {
     private final KeyedInput input;
     private final long queryStartNanos;
     private final Parallelism parallelism;
-    private final NavigableMap<Long, OpenWindow> windowsByEnd = new TreeMap<>();
+    private final NavigableSet<WindowCalendar.Bounds> openWindows =
+            new TreeSet<>(Comparator.comparingLong(WindowCalendar.Bounds::endNanos));
 
-    private record OpenWindow(long startNanos, long endNanos, Map<List<@Nullable Object>, GroupContents> groups) {}
+    /** Open windows with one start have the same rows so far. */
+    private final Map<Long, Map<List<@Nullable Object>, GroupContents>> groupsByStart = new HashMap<>();
 
     GroupAggregation(
             LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
@@ -42,35 +43,48 @@ final class GroupAggregation implements RowOperator {
 
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
-        // The rows of one slide belong to the same windows, which are independent of each other.
-        input.evaluateRows(rows, output).stream()
-                .collect(Collectors.groupingBy(
-                        entry -> calendar.findSlideStart(entry.row().timeNanos()), TreeMap::new, Collectors.toList()))
-                .forEach((slideStartNanos, entries) ->
-                        parallelism.forEach(openWindows(slideStartNanos), open -> addEntries(open, entries)));
-        while (!windowsByEnd.isEmpty() && windowsByEnd.firstKey() <= watermarkNanos) {
-            OpenWindow finished = windowsByEnd.pollFirstEntry().getValue();
-            finished.groups().entrySet().stream()
-                    .sorted(Map.Entry.comparingByKey(BoxedValues::compareKeys))
-                    .forEach(group -> output.addRow(group.getValue()
-                            .computeResult(group.getKey(), finished.startNanos(), finished.endNanos())));
-        }
+        calendar.groupBySlide(input.evaluateRows(rows, output)).forEach((slideStartNanos, entries) -> {
+            emitWindows(slideStartNanos, output);
+            parallelism.forEach(openWindows(slideStartNanos), groups -> addEntries(groups, entries));
+        });
+        emitWindows(watermarkNanos, output);
     }
 
-    /** Returns the windows that contain {@code time}, and opens those that are new. */
-    private List<OpenWindow> openWindows(long time) {
-        return calendar.listWindows(time).stream()
-                .filter(bounds -> bounds.startNanos() >= queryStartNanos)
-                .map(bounds -> windowsByEnd.computeIfAbsent(
-                        bounds.endNanos(), end -> new OpenWindow(bounds.startNanos(), end, new HashMap<>())))
+    /** Returns the groups of the windows that contain {@code timeNanos}, and opens those that are new. */
+    private List<Map<List<@Nullable Object>, GroupContents>> openWindows(long timeNanos) {
+        List<WindowCalendar.Bounds> windows = calendar.listWindows(timeNanos).stream()
+                .filter(window -> window.startNanos() >= queryStartNanos)
+                .toList();
+        openWindows.addAll(windows);
+        return windows.stream()
+                .map(WindowCalendar.Bounds::startNanos)
+                .distinct()
+                .map(this::getGroups)
                 .toList();
     }
 
-    private void addEntries(OpenWindow open, List<KeyedInput.Entry> entries) {
+    private Map<List<@Nullable Object>, GroupContents> getGroups(long startNanos) {
+        return groupsByStart.computeIfAbsent(startNanos, _ -> new HashMap<>());
+    }
+
+    private void addEntries(Map<List<@Nullable Object>, GroupContents> groups, List<KeyedInput.Entry> entries) {
         for (KeyedInput.Entry entry : entries) {
-            open.groups()
-                    .computeIfAbsent(entry.row().key(), _ -> new GroupContents(calls))
+            groups.computeIfAbsent(entry.row().key(), _ -> new GroupContents(calls))
                     .addEntry(entry);
+        }
+    }
+
+    private void emitWindows(long limitNanos, RowOutput output) {
+        while (!openWindows.isEmpty() && openWindows.first().endNanos() <= limitNanos) {
+            WindowCalendar.Bounds window = openWindows.removeFirst();
+            getGroups(window.startNanos()).entrySet().stream()
+                    .map(group ->
+                            group.getValue().computeResult(group.getKey(), window.startNanos(), window.endNanos()))
+                    .sorted(EventRow.WINDOW_ORDER)
+                    .forEach(output::addRow);
+            if (openWindows.isEmpty() || openWindows.first().startNanos() != window.startNanos()) {
+                groupsByStart.remove(window.startNanos());
+            }
         }
     }
 }

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Implements {@link LogicalNode.RowTopN} by adding each row to every window that contains it. */
@@ -31,9 +30,7 @@ final class RowRanking implements RowOperator {
 
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
-        ranking.evaluateRows(rows, output).stream()
-                .collect(Collectors.groupingBy(
-                        entry -> calendar.findSlideStart(entry.row().timeNanos()), TreeMap::new, Collectors.toList()))
+        calendar.groupBySlide(ranking.evaluateRows(rows, output))
                 .forEach((slideStartNanos, entries) -> calendar.listWindows(slideStartNanos).stream()
                         .filter(window -> window.startNanos() >= queryStartNanos)
                         .forEach(window -> entriesByWindow.merge(window, entries, this::selectBest)));

@@ -7,7 +7,10 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists the windows that contain a time, by asking the time zone's rules about each bound. */
@@ -22,9 +25,11 @@ final class WindowCalendar {
         rules = ZoneId.of(Objects.requireNonNullElse(window.timeZone(), "Z")).getRules();
     }
 
-    /** Returns the start of the slide that contains {@code timeNanos}. The times of one slide are in the same windows. */
-    long findSlideStart(long timeNanos) {
-        return roundDown(timeNanos, window.slideNanos());
+    /** Groups {@code entries} by the starts of their slides. The rows of one slide are in the same windows. */
+    SortedMap<Long, List<KeyedInput.Entry>> groupBySlide(List<KeyedInput.Entry> entries) {
+        return entries.stream()
+                .collect(Collectors.groupingBy(
+                        entry -> findSlideStart(entry.row().timeNanos()), TreeMap::new, Collectors.toList()));
     }
 
     /** Returns the windows that contain {@code timeNanos}, in the order of their ends. */
@@ -51,6 +56,10 @@ final class WindowCalendar {
                         ? roundDown(previous.endNanos(), window.sizeNanos())
                         : findSlideEnd(previous.startNanos()),
                 findSlideEnd(previous.endNanos()));
+    }
+
+    private long findSlideStart(long timeNanos) {
+        return roundDown(timeNanos, window.slideNanos());
     }
 
     private long findSlideEnd(long timeNanos) {
