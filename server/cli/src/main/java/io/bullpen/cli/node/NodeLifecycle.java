@@ -53,7 +53,10 @@ final class NodeLifecycle {
     }
 
     /** Installs the ways to exit, and fails early if one of {@code ports} cannot be bound. */
-    void prepareProcess(int... ports) {
+    void prepareProcess(int... ports) throws IOException {
+        if (readyFile != null) {
+            Files.deleteIfExists(readyFile);
+        }
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> exitOnFailure(failure));
         if (exitWithParent) {
             Thread.ofPlatform().daemon().name("parent-monitor").start(NodeLifecycle::exitAtEndOfInput);
