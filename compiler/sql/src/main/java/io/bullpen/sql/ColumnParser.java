@@ -78,23 +78,6 @@ final class ColumnParser {
                 .toList();
     }
 
-    /** Reads a column that cannot change which rows the existing records have. */
-    List<ColumnDefinition> readAddedColumn() {
-        List<ColumnDefinition> definitions = readColumn();
-        for (ColumnDefinition definition : definitions) {
-            if (definition instanceof ColumnDefinition.Decoded decoded
-                    && (!decoded.nullable() || decoded.source().isArrayElement())) {
-                throw decoded.name()
-                        .createError(
-                                SqlState.FEATURE_NOT_SUPPORTED,
-                                decoded.nullable()
-                                        ? "an ARRAY cannot be added; add its elements with PATH, or create another table on the topic"
-                                        : "an added column cannot be NOT NULL, because earlier records may lack it");
-            }
-        }
-        return definitions;
-    }
-
     private Token readName() {
         Token name = cursor.readIdentifier("a column name");
         if (name.value().length() > MAX_NAME_LENGTH) {

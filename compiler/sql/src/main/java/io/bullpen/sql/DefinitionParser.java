@@ -117,7 +117,7 @@ final class DefinitionParser {
         if (cursor.tryConsume("add")) {
             cursor.tryConsume("column");
             boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
-            return new Statement.AddColumn(table, new ColumnParser(cursor).readAddedColumn(), ifNotExists);
+            return new Statement.AddColumn(table, new ColumnParser(cursor).readColumn(), ifNotExists);
         }
         if (cursor.tryConsume("resume")) {
             cursor.expectTokens("after", "gap");

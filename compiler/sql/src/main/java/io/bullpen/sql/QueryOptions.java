@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startNanos null for {@code 'latest'}, and {@code Long.MIN_VALUE} for {@code 'earliest'}
  * @param retentionMillis the retention of the result topic; -1 for {@code 'unlimited'}
- * @param written the clause as written
+ * @param written the clause as written. In a replacement, an empty value restores the default
  */
 public record QueryOptions(
         @Nullable DataFormat format,
@@ -57,6 +57,17 @@ public record QueryOptions(
     /** Returns true if a replacement is to begin with empty state. */
     public boolean discardsState() {
         return written.containsKey("state");
+    }
+
+    public QueryOptions withWritten(SortedMap<String, String> newWritten) {
+        return new QueryOptions(format, startNanos, strategy, partitionCount, retentionMillis, limits, newWritten);
+    }
+
+    /** Returns the limits that the clause names, and the others from {@code inherited}. */
+    public QueryLimits overrideLimits(QueryLimits inherited) {
+        return new QueryLimits(
+                (written.containsKey("max-state") ? limits : inherited).maxStateBytes(),
+                (written.containsKey("max-output-rate") ? limits : inherited).maxOutputRate());
     }
 
     static QueryOptions readOptions(TokenCursor cursor) {

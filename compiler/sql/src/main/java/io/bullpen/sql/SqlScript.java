@@ -5,6 +5,7 @@ import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -110,9 +111,17 @@ public final class SqlScript {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
+    /** Returns true if the texts differ only in layout, comments and the case of unquoted words. */
+    public static boolean hasSameTokens(String first, String second) {
+        Function<Token, List<?>> content = token -> List.of(token.kind(), token.value());
+        return streamTokens(first)
+                .map(content)
+                .toList()
+                .equals(streamTokens(second).map(content).toList());
+    }
+
     public static List<Token> findParameters(String script) {
-        return Stream.generate(new Lexer(script, 0)::readToken)
-                .takeWhile(token -> token.kind() != Token.Kind.END)
+        return streamTokens(script)
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
                 .toList();
     }
@@ -125,5 +134,9 @@ public final class SqlScript {
                     SqlState.SYNTAX_ERROR, "parameter numbers range from $1 to $" + MAX_PARAMETER_NUMBER);
         }
         return number;
+    }
+
+    private static Stream<Token> streamTokens(String script) {
+        return Stream.generate(new Lexer(script, 0)::readToken).takeWhile(token -> token.kind() != Token.Kind.END);
     }
 }

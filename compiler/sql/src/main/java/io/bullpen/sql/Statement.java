@@ -1,12 +1,14 @@
 package io.bullpen.sql;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. Queries and expressions remain text, because their meaning depends on the catalog. */
@@ -37,8 +39,22 @@ public sealed interface Statement {
     record CreateTable(
             Table table, boolean ifNotExists, @Nullable StreamDefinition pending) implements Statement {}
 
-    /** Appends the columns of one definition to a stream. */
-    record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {}
+    /** Appends columns to a stream. They must not change which rows the existing records have. */
+    record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {
+        public AddColumn {
+            for (ColumnDefinition definition : columns) {
+                if (definition instanceof ColumnDefinition.Decoded decoded
+                        && (!decoded.nullable() || decoded.source().isArrayElement())) {
+                    throw decoded.name()
+                            .createError(
+                                    SqlState.FEATURE_NOT_SUPPORTED,
+                                    decoded.nullable()
+                                            ? "an ARRAY cannot be added; add its elements with PATH, or create another table on the topic"
+                                            : "an added column cannot be NOT NULL, because earlier records may lack it");
+                }
+            }
+        }
+    }
 
     /** Creates a view or a function. */
     sealed interface CreateDefinition extends Statement {
@@ -47,6 +63,16 @@ public sealed interface Statement {
         boolean orReplace();
 
         boolean ifNotExists();
+
+        /** Returns this statement with OR REPLACE, and without IF NOT EXISTS. */
+        default CreateDefinition toReplacement() {
+            return switch (this) {
+                case CreateView view -> new CreateView(name(), view.columnNames(), view.query(), true, false);
+                case CreateFunction function ->
+                    new CreateFunction(
+                            name(), function.parameters(), function.resultType(), function.body(), true, false);
+            };
+        }
 
         default ObjectKind getKind() {
             return this instanceof CreateView ? ObjectKind.VIEW : ObjectKind.FUNCTION;
@@ -82,6 +108,9 @@ public sealed interface Statement {
         }
     }
 
+    /** Makes the catalog match SQL files. {@code files} has their text by path, and that of the files which they load. */
+    record Apply(SortedMap<String, String> files, boolean dryRun, boolean prune) implements Statement {}
+
     /** Shows a list or a setting. {@code subject} is the lower-case words after SHOW, joined by spaces. */
     record Show(String subject) implements Statement {}
 
@@ -101,7 +130,7 @@ public sealed interface Statement {
     /** Restarts the failed queries of a stream after the records that they have lost. */
     record ResumeAfterGap(String table) implements Statement {}
 
-    /** Changes some of the options of a stream, and keeps the others. */
+    /** Changes some of the options of a stream, and keeps the others. An empty value restores the default. */
     record SetTableOptions(String table, Map<String, String> options) implements Statement {
         /** The options that can change after {@code CREATE TABLE}. */
         public static final List<String> NAMES =

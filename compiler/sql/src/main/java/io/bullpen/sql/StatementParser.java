@@ -5,7 +5,9 @@ import io.bullpen.sql.lexer.TokenCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedMap;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one statement by recursive descent. Embedded queries and expressions are only delimited here. */
@@ -46,6 +48,7 @@ public final class StatementParser {
             case "alter" -> definitions.readAlter();
             case "describe", "desc" -> definitions.readDescribe();
             case "explain" -> definitions.readExplain();
+            case "apply" -> readApply();
             case "analyze" -> readAnalyze();
             case "show" -> readShow();
             case "copy" -> data.readCopy();
@@ -77,6 +80,24 @@ public final class StatementParser {
             }
             default -> throw cursor.createSyntaxError(keyword, "expected " + STATEMENT_KEYWORDS);
         };
+    }
+
+    private Statement readApply() {
+        boolean dryRun = cursor.tryConsume("dry", "run");
+        boolean prune = cursor.tryConsume("prune");
+        SortedMap<String, String> files = new TreeMap<>();
+        cursor.forEachElement(() -> {
+            Token path = cursor.readToken(Token.Kind.STRING, "the path of a file");
+            cursor.expectTokens("=");
+            if (files.put(
+                            path.value(),
+                            cursor.readToken(Token.Kind.STRING, "the text of the file")
+                                    .value())
+                    != null) {
+                throw cursor.createSyntaxError(path, "list each file once");
+            }
+        });
+        return new Statement.Apply(files, dryRun, prune);
     }
 
     private Statement readAnalyze() {

@@ -106,10 +106,27 @@ public final class StreamDefinition {
 
     /** {@code derivedColumns} has the SQL of the columns that precede the listed ones. */
     public StreamTable buildTable(List<String> derivedColumns, TableColumns.ExpressionTranslator translator) {
-        TableColumns columns = new TableColumns(List.of(), List.of());
         // A negative offset gives the errors in generated text no position in the statement.
         Stream<ColumnDefinition> derived = derivedColumns.stream()
                 .flatMap(text -> new ColumnParser(new TokenCursor(text, -text.length() - 1)).readColumn().stream());
+        return buildTable(derived, translator);
+    }
+
+    /** Returns the table, with the fields of {@code existing} in place of derived ones. */
+    public StreamTable rebuildTable(StreamTable existing, TableColumns.ExpressionTranslator translator) {
+        return buildTable(
+                ColumnDefinition.listDecoded(existing).stream()
+                        .filter(column -> !listsFields() && !(column.source() instanceof ColumnSource.Metadata)),
+                translator);
+    }
+
+    public List<ColumnDefinition> getDefinitions() {
+        return definitions;
+    }
+
+    private StreamTable buildTable(
+            Stream<? extends ColumnDefinition> derived, TableColumns.ExpressionTranslator translator) {
+        TableColumns columns = new TableColumns(List.of(), List.of());
         columns.addDefinitions(Stream.concat(derived, definitions.stream()).toList(), translator);
         return new StreamTable(
                 source.name(),

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param queries by ID, including dropped queries, which have an end time
  * @param gaps oldest first
  * @param failures oldest first, for as long as their queries are in the catalog
+ * @param history oldest first
  */
 public record Catalog(
         @Stored("version") long version,
@@ -41,7 +42,8 @@ public record Catalog(
         @Stored("dataflows") SortedMap<Integer, DataflowEntry> dataflows,
         @Stored("plans") SortedMap<Integer, PlanEntry> plans,
         @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
-        @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures) {
+        @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures,
+        @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -53,6 +55,7 @@ public record Catalog(
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
+            List.of(),
             List.of(),
             List.of());
 
@@ -79,6 +82,7 @@ public record Catalog(
         SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
         List<SourceGap> newGaps = new ArrayList<>(gaps);
         List<QueryFailure> newFailures = new ArrayList<>(failures);
+        List<HistoryEntry> newHistory = history;
         for (CatalogChange change : changes) {
             switch (change) {
                 case LeaderEntry entry -> newLeader = entry;
@@ -101,6 +105,7 @@ public record Catalog(
                 }
                 case SourceGap gap -> newGaps.add(gap);
                 case QueryFailure failure -> newFailures.add(failure);
+                case HistoryEntry entry -> newHistory = entry.appendTo(newHistory);
                 case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
                 case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
                     newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
@@ -164,7 +169,8 @@ public record Catalog(
                 newDataflows,
                 newPlans,
                 List.copyOf(newGaps),
-                List.copyOf(newFailures));
+                List.copyOf(newFailures),
+                newHistory);
     }
 
     public Optional<UserEntry> findUser(String name) {

@@ -17,6 +17,7 @@ public sealed interface CatalogChange
                 UserEntry,
                 SourceGap,
                 QueryFailure,
+                HistoryEntry,
                 CatalogChange.PutDefinition,
                 CatalogChange.RemoveDefinition,
                 CatalogChange.RemoveUser,

@@ -11,6 +11,7 @@ import io.bullpen.cli.generate.GenerateCommand;
 import io.bullpen.cli.node.BrokerCommand;
 import io.bullpen.cli.node.CoordinatorCommand;
 import io.bullpen.cli.node.WorkerCommand;
+import io.bullpen.cli.project.ApplyCommand;
 import io.bullpen.cli.project.TestCommand;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.log.LogException;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             SqlCommand.class,
+            ApplyCommand.class,
             TestCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
@@ -76,6 +78,10 @@ public final class BullpenCommand {
                 .setDefaultValueProvider(defaults)
                 .registerConverter(Duration.class, Durations::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(arguments -> {
+                    defaults.reportUnknownVariables(arguments.commandSpec().commandLine());
+                    return new CommandLine.RunLast().execute(arguments);
+                })
                 .setExecutionExceptionHandler((failure, commandLine, _) -> {
                     Optional<String> message = findUserMessage(failure);
                     commandLine.getErr().println("bullpen: " + message.orElseThrow(() -> failure));

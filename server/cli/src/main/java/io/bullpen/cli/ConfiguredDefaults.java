@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +29,9 @@ import picocli.CommandLine.ScopeType;
  */
 final class ConfiguredDefaults implements IDefaultValueProvider {
     private static final String FILE_OPTION = "--config";
+    private static final String VARIABLE_PREFIX = "BULLPEN_";
+    private static final String OTHER_VARIABLES =
+            VARIABLE_PREFIX + "(CONFIG|HOME|PLUGIN_DIRECTORY|AUDIT_HEAP|((WORKER|COORDINATOR|BROKER)_)?JAVA_OPTIONS)";
 
     private final Map<String, String> environment;
 
@@ -57,9 +62,27 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
                 .orElse(null);
     }
 
+    /** Only warns, because other programs share the environment. Kubernetes derives variables from the names of services. */
+    void reportUnknownVariables(CommandLine root) {
+        Set<String> knownNames = streamAllKeys(root.getCommandSpec())
+                .map(ConfiguredDefaults::formatVariable)
+                .collect(Collectors.toSet());
+        environment.keySet().stream()
+                .filter(name -> name.startsWith(VARIABLE_PREFIX)
+                        && !knownNames.contains(name)
+                        && !name.matches(OTHER_VARIABLES))
+                .sorted()
+                .forEach(name -> root.getErr()
+                        .println("bullpen: warning: ignoring the variable %s, which names no option that takes a value"
+                                .formatted(name)));
+    }
+
     private Optional<String> findVariable(String key) {
-        return Optional.ofNullable(
-                environment.get("BULLPEN_" + key.toUpperCase(Locale.ROOT).replaceAll("[.-]", "_")));
+        return Optional.ofNullable(environment.get(formatVariable(key)));
+    }
+
+    private static String formatVariable(String key) {
+        return VARIABLE_PREFIX + key.toUpperCase(Locale.ROOT).replaceAll("[.-]", "_");
     }
 
     private Map<String, String> getFileSettings(CommandSpec command) {

@@ -2,11 +2,16 @@ package io.bullpen.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.sql.ClientProperties;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +46,50 @@ class ConfiguredDefaultsTest {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "credential=misspelled");
 
         CommandResult.runCommand("worker", "--config=" + file).assertFailure("unknown settings [credential]");
+    }
+
+    @Test
+    void warnsOfUnknownVariableWithoutItsValue() {
+        assertThat(collectWarnings(
+                        Map.of("BULLPEN_TREADS", "secret", "BULLPEN_WORKER_THREADS", "1", "BULLPEN_JAVA_OPTIONS", "")))
+                .singleElement()
+                .asString()
+                .contains("BULLPEN_TREADS")
+                .doesNotContain("secret");
+    }
+
+    @Test
+    void acceptsVariablesOfKubernetesManifest() throws IOException {
+        Map<String, String> environment = Pattern.compile("name: (BULLPEN_\\w+)\\s+value(?:From)?:\\s+\"?([^\\s\"]+)")
+                .matcher(Files.readString(Path.of("../../dist/package/examples/kubernetes/node.yaml")))
+                .results()
+                .collect(Collectors.toMap(match -> match.group(1), match -> match.group(2)));
+
+        assertThat(collectWarnings(environment)).isEmpty();
+        assertThat(parseOptions(environment, "worker")).contains("--credentials=/etc/bullpen/credentials");
+    }
+
+    @Test
+    void refusesMisspelledSecurityPropertyUnlessPluginMayReadIt() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("kafka.properties"),
+                "sasl.login.class=Custom\nsasl.custom=1\nssl.truststore.type=PEM\nssl.trustore.location=ca.crt");
+
+        CommandResult.runCommand("verify", "--kafka=", "--kafka-config=" + file)
+                .assertFailure("'ssl.trustore.location' is unknown");
+        assertThat(ClientProperties.findNameError("sasl.custom", "sasl.login.class"::equals))
+                .isEmpty();
+        assertThat(ClientProperties.findNameError("sasl.mechanisms", _ -> false))
+                .isPresent();
+    }
+
+    private static List<String> collectWarnings(Map<String, String> environment) {
+        StringWriter errors = new StringWriter();
+        BullpenCommand.createCommandLine(environment)
+                .setOut(new PrintWriter(new StringWriter()))
+                .setErr(new PrintWriter(errors))
+                .execute("--version");
+        return errors.toString().lines().toList();
     }
 
     private static List<String> parseOptions(Map<String, String> environment, String... arguments) {

@@ -49,11 +49,15 @@ class LocalClusterTest {
         assertThat(cluster.runCommand(
                         "sql -f ../../workloads/schema.sql -c",
                         "\\copy symbols FROM '../../workloads/symbols.csv' CSV HEADER"))
-                .contains("COPY 40000");
-        cluster.runCommand(
-                "sql -c",
+                .contains("COPY 40000")
+                .doesNotContain("rounds");
+        Path project = Files.createDirectory(cluster.directory().resolve("project"));
+        Files.copy(Path.of("../../workloads/schema.sql"), project.resolve("schema.sql"));
+        Files.writeString(
+                project.resolve("basic.sql"),
                 Files.readString(Path.of("../../workloads/basic.sql"))
                         .replace(" AS SELECT", " WITH ('start' = 'earliest') AS SELECT"));
+        assertThat(cluster.runCommand("apply", project.toString())).contains("create | query | vwap_000", "(3 rows)");
         CommandResult.runOnCluster(cluster.directory(), "sql -c", "SHOW TABLES;\nSELECT prize FROM trades")
                 .assertFailure("ERROR 42703", "LINE 2: SELECT prize FROM trades\n               ^");
         assertThat(cluster.runCommand("verify")).contains("3 queries (0 without rows)", "equals the reference");
@@ -72,6 +76,15 @@ class LocalClusterTest {
             client.visitRows("SHOW QUERIES", row -> queryNames.add(row.getString("name")));
             assertThat(queryNames).as("queries after reconnecting").hasSize(3).contains("vwap_000");
         }
+        assertThat(cluster.runCommand("apply --prune", project.toString())).contains("(0 rows)");
+        Path schema = project.resolve("schema.sql");
+        Files.writeString(
+                schema, Files.readString(schema).replace("WATERMARK FOR", "lots AS quantity / 100, WATERMARK FOR"));
+        Files.writeString(
+                project.resolve("lots.sql"),
+                "CREATE QUERY lots WITH ('start' = 'earliest') AS SELECT symbol, lots FROM trades");
+        assertThat(cluster.runCommand("apply", project.toString())).contains("add (lots)", "(2 rows)");
+        assertThat(cluster.runCommand("sql -c", "SHOW HISTORY")).containsSubsequence("add (lots)", "vwap_000");
         cluster.runCommand("sql -c", "ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2200-01-01' FORCE");
         assertThat(cluster.runCommand("verify")).contains("equals the reference");
     }

@@ -21,6 +21,7 @@ final class ClientSession implements SqlSession {
     private final ReadCommands reads;
     private final PlanningCommands planning;
     private final WriteCommands writes;
+    private final ApplyCommand apply;
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
     private final TransactionBlock transaction;
@@ -30,12 +31,14 @@ final class ClientSession implements SqlSession {
             SessionSettings settings,
             ReadCommands reads,
             WriteCommands writes,
+            ApplyCommand apply,
             PlanningCommands planning,
             Consumer<String> notices) {
         this.control = control;
         this.settings = settings;
         this.reads = reads;
         this.writes = writes;
+        this.apply = apply;
         this.planning = planning;
         this.notices = notices;
         this.transaction = new TransactionBlock(settings, cursors, writes::getChangeCount);
@@ -148,6 +151,7 @@ final class ClientSession implements SqlSession {
                     Statement.Unlisten _,
                     Statement.Commit _,
                     Statement.Rollback _ -> true;
+            case Statement.Apply files -> files.dryRun();
             default -> false;
         };
     }
@@ -157,7 +161,8 @@ final class ClientSession implements SqlSession {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
             case Statement.CreateDefinition create -> Execution.withoutRows(() -> writes.createDefinition(create));
-            case Statement.Drop drop -> prepareDrop(drop);
+            case Statement.Drop drop -> Execution.withoutRows(() -> writes.dropObject(drop));
+            case Statement.Apply files -> apply.prepareApply(files);
             case Statement.AddColumn add -> Execution.withoutRows(() -> writes.addColumn(add));
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
@@ -193,15 +198,6 @@ final class ClientSession implements SqlSession {
             case Statement.ResumeQuery resume -> Execution.withoutRows(() -> writes.resumeQuery(resume));
             case Statement.CreateUser create -> Execution.withoutRows(() -> writes.createUser(create));
             case Statement.AlterUser alter -> Execution.withoutRows(() -> writes.alterUser(alter));
-        };
-    }
-
-    private Execution prepareDrop(Statement.Drop drop) {
-        return switch (drop.kind()) {
-            case TABLE -> Execution.withoutRows(() -> writes.dropTable(drop));
-            case QUERY -> Execution.withoutRows(() -> writes.dropQuery(drop));
-            case VIEW, FUNCTION -> Execution.withoutRows(() -> writes.dropDefinition(drop));
-            case USER -> Execution.withoutRows(() -> writes.dropUser(drop));
         };
     }
 

@@ -48,12 +48,13 @@ final class ReadCommands {
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, USERS, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, USERS, HISTORY, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 
     Execution prepareDescribe(Statement.Describe statement) {
-        return returnRows(ObjectDescription.describeObject(control.getCatalog(), namespace, statement));
+        return returnRows(
+                ObjectDescription.describeObject(control.getCatalog(), control.getStatus(), namespace, statement));
     }
 
     private static Execution returnRows(ResultTable relation) {

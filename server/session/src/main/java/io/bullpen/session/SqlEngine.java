@@ -11,6 +11,8 @@ import io.bullpen.session.change.SessionUser;
 import io.bullpen.session.lookup.GroupChooser;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /** The SQL service of one coordinator. It holds no resource that needs closing. */
@@ -21,6 +23,7 @@ public final class SqlEngine implements SqlService {
     private final LogService log;
     private final InstantSource clock;
     private final boolean authenticated;
+    private final Lock applyLock = new ReentrantLock(true);
     private final ReadBudget readBudget =
             new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
 
@@ -51,12 +54,14 @@ public final class SqlEngine implements SqlService {
         };
         SessionUser sessionUser =
                 authenticated ? SessionUser.ofAuthenticated(user, control.getCatalog()) : SessionUser.ofTrusted(user);
+        WriteCommands writes = new WriteCommands(editor, sessionUser, notices);
         return new ClientSession(
                 control,
                 settings,
                 new ReadCommands(
                         control, namespace, settings, new SelectCommands(control, log, clock, readBudget, notices)),
-                new WriteCommands(control, editor, sessionUser, notices),
+                writes,
+                new ApplyCommand(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);
     }

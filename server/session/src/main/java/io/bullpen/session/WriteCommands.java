@@ -18,8 +18,10 @@ import io.bullpen.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,13 +37,32 @@ final class WriteCommands {
     private final CatalogEditor editor;
     private final SessionUser user;
     private final Consumer<String> clientNotices;
-    private long changeCount;
+    private final AtomicLong changeCount;
 
-    WriteCommands(ClusterControl control, CatalogEditor editor, SessionUser user, Consumer<String> clientNotices) {
-        this.control = control;
+    WriteCommands(CatalogEditor editor, SessionUser user, Consumer<String> clientNotices) {
+        this(editor, user, clientNotices, new AtomicLong());
+    }
+
+    private WriteCommands(
+            CatalogEditor editor, SessionUser user, Consumer<String> clientNotices, AtomicLong changeCount) {
+        this.control = editor.getControl();
+        this.changeCount = changeCount;
         this.editor = editor;
         this.user = user;
         this.clientNotices = clientNotices;
+    }
+
+    /** See {@link CatalogEditor#withExemptDependents}. */
+    WriteCommands withExemptDependents(Set<String> names) {
+        return new WriteCommands(editor.withExemptDependents(names), user, clientNotices, changeCount);
+    }
+
+    WriteCommands createDryRun(Consumer<String> notices) {
+        return new WriteCommands(editor.createDryRun(), user, notices);
+    }
+
+    Catalog getCatalog() {
+        return control.getCatalog();
     }
 
     SessionUser getUser() {
@@ -49,19 +70,28 @@ final class WriteCommands {
     }
 
     long getChangeCount() {
-        return changeCount;
+        return changeCount.get();
     }
 
     Result createTable(Statement.CreateTable statement) throws InterruptedException {
         checkTablePrivilege();
-        awaitChange(notices -> editor.createTable(statement, notices));
+        awaitChange(notices -> editor.createTable(statement, user, notices));
         return new Result.Completion("CREATE TABLE");
     }
 
-    Result dropTable(Statement.Drop statement) throws InterruptedException {
+    Result dropObject(Statement.Drop statement) throws InterruptedException {
+        return switch (statement.kind()) {
+            case TABLE -> dropTable(statement);
+            case QUERY -> dropQuery(statement);
+            case VIEW, FUNCTION -> dropDefinition(statement);
+            case USER -> dropUser(statement);
+        };
+    }
+
+    private Result dropTable(Statement.Drop statement) throws InterruptedException {
         checkTablePrivilege();
         awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, statement.name()));
-        awaitChange(notices -> editor.dropTable(statement, notices));
+        awaitChange(notices -> editor.dropTable(statement, user, notices));
         purgeIfRequested(statement);
         return new Result.Completion("DROP TABLE");
     }
@@ -73,7 +103,7 @@ final class WriteCommands {
         return retryWhileInUse(notices -> editor.createQueries(statements, user, notices));
     }
 
-    Result dropQuery(Statement.Drop statement) throws InterruptedException {
+    private Result dropQuery(Statement.Drop statement) throws InterruptedException {
         retryWhileInUse(notices -> editor.dropQuery(statement, user, notices));
         purgeIfRequested(statement);
         return new Result.Completion("DROP QUERY");
@@ -89,7 +119,7 @@ final class WriteCommands {
         return new Result.Completion("CREATE " + statement.getKind());
     }
 
-    Result dropDefinition(Statement.Drop statement) throws InterruptedException {
+    private Result dropDefinition(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropDefinition(statement, user, notices));
         return new Result.Completion("DROP " + statement.kind());
     }
@@ -104,32 +134,32 @@ final class WriteCommands {
         return new Result.Completion("ALTER USER");
     }
 
-    Result dropUser(Statement.Drop statement) throws InterruptedException {
+    private Result dropUser(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropUser(statement, user, notices));
         return new Result.Completion("DROP USER");
     }
 
     Result addColumn(Statement.AddColumn statement) throws InterruptedException {
         checkTablePrivilege();
-        awaitChange(notices -> editor.addColumn(statement, notices));
+        awaitChange(notices -> editor.addColumn(statement, user, notices));
         return new Result.Completion("ALTER TABLE");
     }
 
     Result setTableOptions(Statement.SetTableOptions statement) throws InterruptedException {
         checkTablePrivilege();
-        awaitChange(_ -> editor.setTableOptions(statement));
+        awaitChange(_ -> editor.setTableOptions(statement, user));
         return new Result.Completion("ALTER TABLE");
     }
 
     Result advanceWatermark(Statement.AdvanceWatermark statement) throws InterruptedException {
         checkTablePrivilege();
-        awaitChange(notices -> editor.advanceWatermark(statement, notices));
+        awaitChange(notices -> editor.advanceWatermark(statement, user, notices));
         return new Result.Completion("ALTER TABLE");
     }
 
     Result resumeAfterGap(Statement.ResumeAfterGap statement) throws InterruptedException {
         checkTablePrivilege();
-        awaitChange(notices -> editor.resumeAfterGap(statement, notices));
+        awaitChange(notices -> editor.resumeAfterGap(statement, user, notices));
         return new Result.Completion("ALTER TABLE");
     }
 
@@ -144,6 +174,7 @@ final class WriteCommands {
                     RowEdit edit = awaitChange(notices -> editor.editRows(
                             statement.table(),
                             version -> new CopyReader(statement, version, notices).readEdit(data),
+                            user,
                             notices));
                     return new Result.Completion("COPY " + edit.getRowCount());
                 });
@@ -169,9 +200,10 @@ final class WriteCommands {
         return new Result.Completion("TRUNCATE TABLE");
     }
 
-    private int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
+    int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
         checkTablePrivilege();
-        return awaitChange(notices -> editor.editRows(table, edit, notices)).getRowCount();
+        return awaitChange(notices -> editor.editRows(table, edit, user, notices))
+                .getRowCount();
     }
 
     private void checkTablePrivilege() {
@@ -181,7 +213,7 @@ final class WriteCommands {
     private void purgeIfRequested(Statement.Drop statement) throws InterruptedException {
         if (statement.purge()) {
             awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
-            awaitChange(_ -> editor.purgeTopics(statement));
+            awaitChange(_ -> editor.purgeTopics(statement, user));
         }
     }
 
@@ -236,7 +268,7 @@ final class WriteCommands {
         Queue<String> notices = new ConcurrentLinkedQueue<>();
         try {
             T result = StatementFutures.awaitResult(change.apply(notices::add));
-            changeCount++;
+            changeCount.incrementAndGet();
             return result;
         } catch (InterruptedException _) {
             throw new QueryException(

@@ -4,6 +4,7 @@
  *
  * <pre>
  * SqlEngine - ClientSession -+- change: catalog transactions - source: the tails of topics
+ *                            +- project: SQL files, and their difference from the catalog
  *                            +- rows: COPY, INSERT, UPDATE and DELETE on reference tables
  *                            +- select: SELECT over stored rows - read: result topics and previews
  *                            +- system: pg_catalog and information_schema

@@ -83,6 +83,26 @@ public final class RegistryClient {
                         .toString());
     }
 
+    /** Returns a transport that only checks the compatibility of a schema, in place of registering it. */
+    public static RegistryTransport withoutRegistration(RegistryTransport transport) {
+        return request -> request.body() == null
+                ? transport.sendRequest(request)
+                : transport
+                        .sendRequest(new RegistryTransport.Request(
+                                request.url(), request.properties(), "/compatibility" + request.path(), request.body()))
+                        .thenApply(RegistryClient::predictRegistration);
+    }
+
+    private static RegistryTransport.Response predictRegistration(RegistryTransport.Response check) {
+        if (!parseBody(check).path("is_compatible").asBoolean(true)) {
+            return new RegistryTransport.Response(
+                    409, "{\"message\":\"the schema is incompatible with an earlier one\"}");
+        }
+        return check.status() == 401 || check.status() == 403
+                ? check
+                : new RegistryTransport.Response(200, "{\"id\":0}");
+    }
+
     /** Only the registry's own error code means that there is no schema. A proxy or a wrong path also answers 404. */
     private CompletableFuture<Optional<SchemaHistory.WriterSchema>> findSchema(int id) {
         String path = "/schemas/ids/" + id + format.getSchemaQuery();

@@ -13,11 +13,4 @@ public record QueryLimits(
         @Stored("maxStateBytes") @Nullable Long maxStateBytes,
         @Stored("maxOutputRate") @Nullable Long maxOutputRate) {
     public static final QueryLimits DEFAULT = new QueryLimits(null, null);
-
-    /** Returns these limits, replaced by those that {@code overrides} sets. */
-    public QueryLimits withOverrides(QueryLimits overrides) {
-        return new QueryLimits(
-                overrides.maxStateBytes != null ? overrides.maxStateBytes : maxStateBytes,
-                overrides.maxOutputRate != null ? overrides.maxOutputRate : maxOutputRate);
-    }
 }

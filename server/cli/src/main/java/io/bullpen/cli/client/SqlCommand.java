@@ -2,7 +2,6 @@ package io.bullpen.cli.client;
 
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.TextInput;
-import io.bullpen.cli.option.DataDirectoryOption;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,13 +28,7 @@ public final class SqlCommand implements Callable<Integer> {
     private CommandSpec command = CommandSpec.create();
 
     @Mixin
-    private DataDirectoryOption directory = new DataDirectoryOption();
-
-    @Option(
-            names = "--url",
-            paramLabel = "URL",
-            description = "postgresql://user@host:port/bullpen. Default: the local cluster.")
-    private @Nullable String url;
+    private ConnectionOptions coordinator = new ConnectionOptions();
 
     @Option(
             names = {"-f", "--file"},
@@ -52,8 +45,7 @@ public final class SqlCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         List<String> scripts = readScripts();
-        try (Connection connection = SqlConnections.openConnection(
-                url != null ? url : directory.openCluster().readStatus().sql())) {
+        try (Connection connection = coordinator.openConnection()) {
             ScriptRunner runner =
                     new ScriptRunner(connection, command.commandLine().getOut());
             if (scripts.isEmpty()) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 public final class TablePrinter {
     private TablePrinter() {}
 
-    static void printRows(ResultSet result, PrintWriter output) throws SQLException {
+    public static void printRows(ResultSet result, PrintWriter output) throws SQLException {
         List<String> names = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
             names.add(result.getMetaData().getColumnLabel(column));

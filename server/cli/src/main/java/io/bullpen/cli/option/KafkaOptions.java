@@ -122,7 +122,7 @@ public final class KafkaOptions {
         Path file = resolveAccess().kafkaConfig();
         Map<String, String> properties = PropertiesFile.readProperties(file);
         for (String name : properties.keySet()) {
-            ClientProperties.findNameError(name).ifPresent(message -> {
+            ClientProperties.findNameError(name, properties::containsKey).ifPresent(message -> {
                 throw new CommandException(file + ": " + message);
             });
         }

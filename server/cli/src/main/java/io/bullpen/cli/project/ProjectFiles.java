@@ -2,13 +2,13 @@ package io.bullpen.cli.project;
 
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.TextInput;
+import io.bullpen.session.project.Project;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Reads SQL files and the data files that they load. */
@@ -24,7 +24,7 @@ final class ProjectFiles {
             List<String> files = paths.filter(path -> !Files.isDirectory(path))
                     .filter(path -> !("/" + root.relativize(path)).contains("/."))
                     .map(Path::toString)
-                    .filter(name -> name.toLowerCase(Locale.ROOT).endsWith(".sql"))
+                    .filter(Project::isSqlFile)
                     .sorted()
                     .toList();
             if (files.isEmpty()) {
@@ -36,7 +36,11 @@ final class ProjectFiles {
 
     static String readFile(String file) {
         try {
-            return TextInput.readFile(Path.of(file));
+            String text = TextInput.readFile(Path.of(file));
+            if (text.contains("\0")) {
+                throw new CommandException(file + " contains a NUL character; save it as UTF-8 text");
+            }
+            return text;
         } catch (IOException failure) {
             throw new UncheckedIOException("cannot read %s: %s".formatted(file, failure.getMessage()), failure);
         }

@@ -142,6 +142,12 @@ public record ClusterStatus(
                 : Long.MIN_VALUE;
     }
 
+    /** Is {@link #findCommittedNanos}, or the time of the last checkpoint while the dataflow does not run. */
+    public long findPublishedNanos(DataflowEntry dataflow) {
+        return Math.max(
+                findCommittedNanos(dataflow), findLatestCheckpoint(dataflow).timeNanos());
+    }
+
     /**
      * Returns a complete checkpoint that all standbys have passed too. Neither they nor a recovery need the parts of the
      * catalog below it. A transaction that removes such parts must take {@code dataflow} from the catalog that it follows.

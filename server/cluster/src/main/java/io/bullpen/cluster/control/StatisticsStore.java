@@ -25,6 +25,13 @@ public final class StatisticsStore {
 
     private record Analysis(StreamSample sample, Map<String, ReferenceEntry> references, StreamStatistics statistics) {}
 
+    public StatisticsStore copy() {
+        StatisticsStore copy = new StatisticsStore();
+        copy.samplesByTable.putAll(samplesByTable);
+        copy.analysesByTable.putAll(analysesByTable);
+        return copy;
+    }
+
     public void putSample(StreamEntry stream, StreamSample sample, long epochMillis) {
         samplesByTable.put(stream.table().name(), new StoredSample(sample, stream.topicId(), epochMillis));
     }

@@ -17,8 +17,10 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -35,8 +37,9 @@ public final class CatalogEditor {
     private final Executor executor;
     private final GroupChooser groups;
     private final StreamSampler sampler;
-    private final Map<String, CachedTail> tailsByTable = new HashMap<>();
-    private CompletableFuture<?> lastStatement = CompletableFuture.completedFuture(null);
+    private final Map<String, CachedTail> tailsByTable;
+    private final AtomicReference<CompletableFuture<?>> lastStatement;
+    private final Set<String> exemptDependents;
 
     private record CachedTail(StreamTable table, String topicId, StreamTail tail) {}
 
@@ -55,18 +58,49 @@ public final class CatalogEditor {
         this.executor = executor;
         this.groups = groups;
         sampler = new StreamSampler(control.getStatistics(), log, clock, executor);
+        tailsByTable = new HashMap<>();
+        lastStatement = new AtomicReference<>(CompletableFuture.allOf());
+        exemptDependents = Set.of();
+    }
+
+    private CatalogEditor(CatalogEditor base, Set<String> exemptDependents) {
+        control = base.control;
+        log = base.log;
+        namespace = base.namespace;
+        clock = base.clock;
+        executor = base.executor;
+        groups = base.groups;
+        sampler = base.sampler;
+        tailsByTable = base.tailsByTable;
+        lastStatement = base.lastStatement;
+        this.exemptDependents = exemptDependents;
+    }
+
+    /** Returns an editor with the same queue, whose statements may invalidate {@code names}. The caller then replaces or drops those. */
+    public CatalogEditor withExemptDependents(Set<String> names) {
+        return new CatalogEditor(this, names);
+    }
+
+    /** Returns an editor that reads the same topics, but changes only a copy of the catalog. */
+    public CatalogEditor createDryRun() {
+        return new CatalogEditor(new DryRunControl(control), new DryRunLog(log), namespace, clock, executor, groups);
+    }
+
+    public ClusterControl getControl() {
+        return control;
     }
 
     public StreamSampler getSampler() {
         return sampler;
     }
 
-    public CompletableFuture<Catalog> createTable(Statement.CreateTable statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new TableChanges(context).createTable(statement));
+    public CompletableFuture<Catalog> createTable(
+            Statement.CreateTable statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> new TableChanges(context).createTable(statement));
     }
 
-    public CompletableFuture<Catalog> dropTable(Statement.Drop statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> {
+    public CompletableFuture<Catalog> dropTable(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> {
             tailsByTable.remove(statement.name());
             return new TableChanges(context).dropTable(statement);
         });
@@ -75,7 +109,7 @@ public final class CatalogEditor {
     /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
     public CompletableFuture<Integer> createQueries(
             List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
-        CompletableFuture<Integer> creation = enqueueStatement(notices, context -> {
+        CompletableFuture<Integer> creation = enqueueStatement(user, notices, context -> {
             if (statements.getFirst().orReplace()) {
                 user.checkOwner(context.catalog(), statements.getFirst().name());
             }
@@ -86,7 +120,7 @@ public final class CatalogEditor {
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> {
+        return enqueueStatement(user, notices, context -> {
             user.checkDrop(context.catalog(), statement);
             return QueryRemoval.dropQuery(context, statement);
         });
@@ -94,7 +128,7 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> resumeQuery(
             Statement.ResumeQuery statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> {
+        return enqueueStatement(user, notices, context -> {
             user.checkOwner(context.catalog(), statement.name());
             return QueryResumption.resumeQuery(context, statement, this::getTail);
         });
@@ -102,70 +136,89 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> createDefinition(
             Statement.CreateDefinition statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new DefinitionChanges(context, user).createDefinition(statement));
+        return enqueueStatement(
+                user, notices, context -> new DefinitionChanges(context, user).createDefinition(statement));
     }
 
     public CompletableFuture<Catalog> dropDefinition(
             Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new DefinitionChanges(context, user).dropDefinition(statement));
+        return enqueueStatement(
+                user, notices, context -> new DefinitionChanges(context, user).dropDefinition(statement));
     }
 
     public CompletableFuture<Catalog> createUser(
             Statement.CreateUser statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new UserChanges(context, user).createUser(statement));
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).createUser(statement));
     }
 
     public CompletableFuture<Catalog> alterUser(
             Statement.AlterUser statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new UserChanges(context, user).alterUser(statement));
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).alterUser(statement));
     }
 
     public CompletableFuture<Catalog> dropUser(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new UserChanges(context, user).dropUser(statement));
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).dropUser(statement));
     }
 
     /** Performs the {@code PURGE} of {@code statement}, once its object has left the catalog. */
-    public CompletableFuture<Void> purgeTopics(Statement.Drop statement) {
-        return enqueueStatement(_ -> {}, context -> OutputTopics.purgeTopics(context, statement));
+    public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user) {
+        return enqueueStatement(user, _ -> {}, context -> OutputTopics.purgeTopics(context, statement));
     }
 
-    public CompletableFuture<Catalog> addColumn(Statement.AddColumn statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> ColumnChanges.addColumn(context, statement));
+    public CompletableFuture<Catalog> addColumn(
+            Statement.AddColumn statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> ColumnChanges.addColumn(context, statement));
     }
 
-    public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement) {
-        return enqueueStatement(_ -> {}, context -> new TableChanges(context).setOptions(statement));
+    public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement, SessionUser user) {
+        return enqueueStatement(user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
     }
 
-    public CompletableFuture<Catalog> advanceWatermark(Statement.AdvanceWatermark statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> WatermarkChanges.advanceWatermark(context, statement));
+    public CompletableFuture<Catalog> advanceWatermark(
+            Statement.AdvanceWatermark statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }
 
-    public CompletableFuture<Catalog> resumeAfterGap(Statement.ResumeAfterGap statement, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> new GapResumption(context, statement.table()).resumeQueries());
+    public CompletableFuture<Catalog> resumeAfterGap(
+            Statement.ResumeAfterGap statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                user, notices, context -> new GapResumption(context, statement.table()).resumeQueries());
     }
 
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
     public CompletableFuture<RowEdit> editRows(
-            String table, Function<TableVersion, RowEdit> editor, Consumer<String> notices) {
-        return enqueueStatement(notices, context -> ReferenceChanges.editRows(context, table, editor));
+            String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> ReferenceChanges.editRows(context, table, editor));
     }
 
-    private synchronized <T> CompletableFuture<T> enqueueStatement(
-            Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
-        CompletableFuture<T> result = lastStatement.thenComposeAsync(_ -> runStatement(notices, statement), executor);
-        lastStatement = result.handle((_, _) -> null);
-        return result.copy();
+    private <T> CompletableFuture<T> enqueueStatement(
+            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        return lastStatement
+                .getAndSet(finished)
+                .thenComposeAsync(_ -> runStatement(user, notices, statement), executor)
+                .whenComplete((_, _) -> finished.complete(null))
+                .copy();
     }
 
     /** Each repetition follows a merge, a suspension or the start of a side-output pass, all of which are rare. */
     private <T> CompletableFuture<T> runStatement(
-            Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
         return statement
-                .apply(new ChangeContext(control, log, namespace, clock, executor, control.getCatalog(), notices))
+                .apply(new ChangeContext(
+                        control,
+                        log,
+                        namespace,
+                        clock,
+                        executor,
+                        control.getCatalog(),
+                        notices,
+                        user.name(),
+                        exemptDependents,
+                        List.of()))
                 .exceptionallyComposeAsync(
                         failure -> Scope.unwrapFailure(failure) instanceof CatalogChangedException
-                                ? runStatement(notices, statement)
+                                ? runStatement(user, notices, statement)
                                 : CompletableFuture.failedFuture(failure),
                         executor);
     }

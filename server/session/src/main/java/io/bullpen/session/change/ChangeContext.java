@@ -3,6 +3,8 @@ package io.bullpen.session.change;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.HistoryEntry;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -14,15 +16,19 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What one statement needs to compute and record its change.
@@ -30,6 +36,8 @@ import java.util.function.Consumer;
  * @param catalog the catalog when the statement started; only the coordinator's own changes can follow it
  * @param executor runs work that is too long for the threads of the coordinator and the log
  * @param notices receives messages for the user, on any thread
+ * @param exemptDependents see {@link CatalogEditor#withExemptDependents}
+ * @param history is added to each transaction that changes anything
  */
 record ChangeContext(
         ClusterControl control,
@@ -38,7 +46,26 @@ record ChangeContext(
         InstantSource clock,
         Executor executor,
         Catalog catalog,
-        Consumer<String> notices) {
+        Consumer<String> notices,
+        String userName,
+        Set<String> exemptDependents,
+        List<HistoryEntry> history) {
+    /** Returns the context for the one transaction that performs {@code action}. */
+    ChangeContext withHistory(Action action, ObjectKind kind, String name, String detail) {
+        HistoryEntry entry =
+                new HistoryEntry(getNowNanos(), userName, action, kind.name().toLowerCase(Locale.ROOT), name, detail);
+        return new ChangeContext(
+                control,
+                log,
+                namespace,
+                clock,
+                executor,
+                catalog,
+                notices,
+                userName,
+                exemptDependents,
+                Stream.concat(history.stream(), Stream.of(entry)).toList());
+    }
 
     long getNowNanos() {
         return Duration.between(Instant.EPOCH, clock.instant()).toNanos();
@@ -47,6 +74,11 @@ record ChangeContext(
     /** Records changes that affect no result. */
     CompletableFuture<Catalog> recordChanges(List<CatalogChange> changes) {
         return recordAtCut(new ClusterControl.Hold.Nothing(), (_, _) -> CompletableFuture.completedFuture(changes));
+    }
+
+    /** Records the history of an action that is no transaction of this context. */
+    CompletableFuture<Catalog> recordHistory() {
+        return control.recordChanges(_ -> List.copyOf(history));
     }
 
     /** Holds one dataflow, and records what {@code update} computes from the latest catalog and the earliest cut. */
@@ -70,7 +102,10 @@ record ChangeContext(
                     || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
             }
-            return update.computeChanges(latest, earliestCutNanos);
+            return update.computeChanges(latest, earliestCutNanos)
+                    .thenApply(changes -> changes.isEmpty()
+                            ? changes
+                            : Stream.concat(changes.stream(), history.stream()).toList());
         });
     }
 

@@ -3,6 +3,7 @@ package io.bullpen.session.change;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
@@ -13,8 +14,10 @@ import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.rows.ColumnLists;
 import io.bullpen.session.source.TopicSample;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.TableColumns;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.List;
@@ -41,6 +44,9 @@ final class ColumnChanges {
                     "table \"%s\" reads its fields by position, so it cannot gain one; use a format such as 'avro-confluent'"
                             .formatted(table.name()));
         }
+        String detail = "add "
+                + ColumnLists.formatNames(table.columns()
+                        .subList(old.columns().size(), table.columns().size()));
         // The offsets are listed while the readers are held, so every record that they have classified lies below them.
         return context.checkSourceTopic(stream)
                 .thenCompose(_ -> TopicSample.checkDefinition(
@@ -50,18 +56,19 @@ final class ColumnChanges {
                                 .withSchemaHistory(SchemaHistory.ofAddition(new SchemaHistory.ColumnAddition(
                                         old.columns().size(), List.of()))),
                         context.notices()))
-                .thenCompose(_ -> context.recordAtCut(
-                        new ClusterControl.Hold.Readers(table.name()),
-                        (catalog, _) -> context.log()
-                                .listOffsets(table.topic())
-                                .thenApply(offsets -> listChanges(
-                                        catalog,
-                                        table,
-                                        new SchemaHistory.ColumnAddition(
-                                                old.columns().size(),
-                                                offsets.stream()
-                                                        .map(OffsetRange::end)
-                                                        .toList())))));
+                .thenCompose(_ -> context.withHistory(Action.ALTER, ObjectKind.TABLE, table.name(), detail)
+                        .recordAtCut(
+                                new ClusterControl.Hold.Readers(table.name()),
+                                (catalog, _) -> context.log()
+                                        .listOffsets(table.topic())
+                                        .thenApply(offsets -> listChanges(
+                                                catalog,
+                                                table,
+                                                new SchemaHistory.ColumnAddition(
+                                                        old.columns().size(),
+                                                        offsets.stream()
+                                                                .map(OffsetRange::end)
+                                                                .toList())))));
     }
 
     /** Stops the running tasks, whose buffered rows lack the column. Their successors continue from the last checkpoint. */

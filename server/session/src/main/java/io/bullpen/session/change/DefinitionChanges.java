@@ -2,11 +2,13 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.Collection;
 import java.util.List;
@@ -39,11 +41,16 @@ record DefinitionChanges(ChangeContext context, SessionUser actor) {
             case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, owner, definitions);
         };
         if (existing.isPresent()) {
-            Dependents.checkReplacement(catalog, definition);
+            Dependents.checkReplacement(context, definition);
         }
         List<CatalogChange> changes = List.of(new CatalogChange.PutDefinition(definition));
         checkCapacity(catalog.apply(changes).definitions().values());
-        return context.recordChanges(changes);
+        return context.withHistory(
+                        existing.isPresent() ? Action.REPLACE : Action.CREATE,
+                        statement.getKind(),
+                        statement.name(),
+                        definition.sql())
+                .recordChanges(changes);
     }
 
     CompletableFuture<Catalog> dropDefinition(Statement.Drop statement) {
@@ -54,15 +61,14 @@ record DefinitionChanges(ChangeContext context, SessionUser actor) {
             return context.skipDrop(statement);
         }
         checkOwner(CatalogLookup.requireDefinition(catalog, statement.kind(), statement.name()));
-        Dependents.checkDrop(catalog, statement.name());
-        return context.recordChanges(List.of(new CatalogChange.RemoveDefinition(statement.name())));
+        Dependents.checkDrop(context, statement.name());
+        return context.withHistory(Action.DROP, statement.kind(), statement.name(), "")
+                .recordChanges(List.of(new CatalogChange.RemoveDefinition(statement.name())));
     }
 
     private void checkOwner(Definition definition) {
         actor.checkOwner(
-                context.catalog(),
-                Statement.ObjectKind.of(definition).formatName(definition.name()),
-                definition.owner());
+                context.catalog(), ObjectKind.of(definition).formatName(definition.name()), definition.owner());
     }
 
     private static void checkCapacity(Collection<Definition> definitions) {

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
  */
 final class Dependents {
     private final Catalog catalog;
+    private final Set<String> exemptNames;
     private final Schema before;
     private final Schema after;
 
@@ -59,21 +61,22 @@ final class Dependents {
         }
     }
 
-    private Dependents(Catalog catalog) {
-        this.catalog = catalog;
+    private Dependents(ChangeContext context) {
+        catalog = context.catalog();
+        exemptNames = context.exemptDependents();
         before = new Schema(catalog);
         after = new Schema(catalog);
     }
 
-    static void checkDrop(Catalog catalog, String name) {
-        Dependents dependents = new Dependents(catalog);
+    static void checkDrop(ChangeContext context, String name) {
+        Dependents dependents = new Dependents(context);
         dependents.after.definitions().remove(name);
         dependents.after.tables().removeIf(table -> table.name().equals(name));
         dependents.checkDependents(name);
     }
 
-    static void checkReplacement(Catalog catalog, Definition replacement) {
-        Dependents dependents = new Dependents(catalog);
+    static void checkReplacement(ChangeContext context, Definition replacement) {
+        Dependents dependents = new Dependents(context);
         dependents.after.definitions().put(replacement.name(), replacement);
         // This fails if the replacement depends on itself.
         var _ = dependents.after.bindUse(replacement);
@@ -86,7 +89,9 @@ final class Dependents {
             Pattern mention = Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(affectedNames.get(index)) + "(?!\\w)");
             for (Definition dependent : before.definitions().values()) {
                 if (mention.matcher(dependent.sql()).find() && !affectedNames.contains(dependent.name())) {
-                    checkDependent(dependent, changedName);
+                    if (!exemptNames.contains(dependent.name())) {
+                        checkDependent(dependent, changedName);
+                    }
                     affectedNames.add(dependent.name());
                 }
             }

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.QueryLineage;
@@ -19,6 +20,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.QueryOptions;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -48,7 +50,7 @@ final class GapResumption {
     private final List<QueryEntry> queries;
 
     GapResumption(ChangeContext context, String table) {
-        this.context = context;
+        this.context = context.withHistory(Action.ALTER, ObjectKind.TABLE, table, "resume after gap");
         this.table = table;
         var _ = CatalogLookup.requireStream(context.catalog(), table);
         failedDataflows = listFailedDataflows(context.catalog());

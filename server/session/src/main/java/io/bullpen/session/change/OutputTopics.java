@@ -1,5 +1,6 @@
 package io.bullpen.session.change;
 
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.QueryException;
@@ -11,6 +12,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,9 +33,8 @@ final class OutputTopics {
     static Supplier<CompletableFuture<Void>> prepareRemoval(ChangeContext context, String name) {
         String topic = context.namespace().getResultTopic(name);
         CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
-        return () -> lookup.thenCompose(existing -> existing.isEmpty()
-                ? CompletableFuture.allOf()
-                : deleteIfEmpty(context, topic, Statement.ObjectKind.QUERY, name));
+        return () -> lookup.thenCompose(existing ->
+                existing.isEmpty() ? CompletableFuture.allOf() : deleteIfEmpty(context, topic, ObjectKind.QUERY, name));
     }
 
     static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
@@ -63,7 +64,7 @@ final class OutputTopics {
                 .thenApply(errors -> buildConfiguration(
                         errors.map(TopicDescription::retentionMillis).orElse(UNLIMITED_RETENTION)))
                 .thenCompose(configuration -> Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
-                        .map(topic -> deleteIfEmpty(context, topic, Statement.ObjectKind.TABLE, table)
+                        .map(topic -> deleteIfEmpty(context, topic, ObjectKind.TABLE, table)
                                 .thenCompose(_ -> context.log().createTopic(topic, 1, configuration)))
                         .toList()));
     }
@@ -71,12 +72,13 @@ final class OutputTopics {
     /** Deletes the output topics of the dropped object that {@code statement} names. */
     static CompletableFuture<Void> purgeTopics(ChangeContext context, Statement.Drop statement) {
         String name = statement.name();
-        if (statement.kind() == Statement.ObjectKind.QUERY) {
+        ChangeContext recording = context.withHistory(Action.PURGE, statement.kind(), name, "");
+        if (statement.kind() == ObjectKind.QUERY) {
             QueryRemoval.checkHasEnded(context.catalog(), name);
-            return deleteTopics(context, List.of(context.namespace().getResultTopic(name)));
+            return deleteTopics(recording, List.of(context.namespace().getResultTopic(name)));
         }
         TableChanges.checkNameIsFree(context.catalog(), name);
-        return deleteTopics(context, listSideOutputs(context.namespace(), name));
+        return deleteTopics(recording, listSideOutputs(context.namespace(), name));
     }
 
     static List<String> listSideOutputs(Namespace namespace, String table) {
@@ -98,7 +100,7 @@ final class OutputTopics {
 
     /** An empty topic may have other settings than the new one needs. A topic with records fails the statement. */
     private static CompletableFuture<Void> deleteIfEmpty(
-            ChangeContext context, String topic, Statement.ObjectKind kind, String name) {
+            ChangeContext context, String topic, ObjectKind kind, String name) {
         return context.log().describeTopic(topic).thenCompose(existing -> {
             if (existing.isEmpty()) {
                 return CompletableFuture.completedFuture(null);
@@ -136,9 +138,9 @@ final class OutputTopics {
                         : awaitDeletion(context, topic, remainingLookupCount - 1));
     }
 
-    /** The empty transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
+    /** The transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
     private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
-        return context.recordChanges(List.of())
+        return context.recordHistory()
                 .thenCompose(_ -> CompletableFuture.allOf(topics.stream()
                         .map(topic -> context.log()
                                 .deleteTopic(topic)

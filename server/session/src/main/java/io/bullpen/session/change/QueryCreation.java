@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
@@ -18,6 +19,7 @@ import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.status.FirstWindow;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +89,7 @@ final class QueryCreation {
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
         LogicalPlan plan = translateQuery(statement.query());
         Dependents.checkReplacement(
-                context.catalog(),
+                context,
                 new Definition.View(
                         statement.name(), existing.owner(), statement.query().text(), plan.columns()));
         return preparePlanning(
@@ -169,8 +171,16 @@ final class QueryCreation {
     }
 
     private CompletableFuture<Catalog> startQueries() {
+        ChangeContext recording = context;
+        for (QueryVersion version : versions) {
+            recording = recording.withHistory(
+                    Action.CREATE,
+                    ObjectKind.QUERY,
+                    version.draft().name(),
+                    version.draft().sql());
+        }
         QueryPlacement placement = new QueryPlacement(
-                context, chooseGroup(versions.getFirst().draft().plan()), versions);
+                recording, chooseGroup(versions.getFirst().draft().plan()), versions);
         CompletableFuture<Void> topics = CompletableFuture.allOf(topicCreations.toArray(CompletableFuture<?>[]::new));
         Long startNanos = versions.getFirst().draft().options().startNanos();
         return startNanos == null

@@ -3,12 +3,14 @@ package io.bullpen.session.change;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +27,7 @@ final class QueryRemoval {
             return context.skipDrop(statement);
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
-        Dependents.checkDrop(catalog, statement.name());
+        Dependents.checkDrop(context, statement.name());
         if (statement.purge()) {
             ChosenTopics.refusePurge(dropped);
             return endQuery(context, statement, dropped);
@@ -39,20 +41,22 @@ final class QueryRemoval {
         Catalog catalog = context.catalog();
         DataflowEntry dataflow = CatalogLookup.getDataflow(
                 catalog, QueryLineage.of(catalog, dropped).getLastWriter());
+        ChangeContext recording = context.withHistory(Action.DROP, ObjectKind.QUERY, statement.name(), dropped.sql());
         // A failed dataflow reaches no cut, and purged results need none.
         List<DataflowEntry> unused = listUnused(
                 catalog, dataflow.listTables(), entry -> !entry.topic().equals(dropped.topic()));
         if (unused.contains(dataflow) && (dataflow.error() != null || statement.purge())) {
-            return Dataflows.removeDataflows(context, unused).thenApply(latest -> {
+            return Dataflows.removeDataflows(context, unused).thenCompose(latest -> {
                 // A merge may have moved the query out of its dataflow before that was removed.
                 if (latest.queries().containsKey(dropped.query().id())) {
                     throw new CatalogChangedException();
                 }
-                return latest;
+                return recording.recordHistory();
             });
         }
         long earliestNanos = statement.purge() ? Long.MIN_VALUE : catalog.findEarliestEndNanos(dropped.topic());
-        return context.recordAtCut(
+        return recording
+                .recordAtCut(
                         dataflow.id(),
                         (latest, cutNanos) ->
                                 endVersions(latest, dropped, dataflow.id(), Math.max(cutNanos, earliestNanos)))

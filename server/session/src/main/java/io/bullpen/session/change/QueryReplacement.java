@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -10,6 +11,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,15 +26,16 @@ final class QueryReplacement {
     static CompletableFuture<Catalog> replaceQuery(
             ChangeContext context, QueryEntry old, QueryDraft draft, Function<StreamEntry, StreamTail> tails) {
         checkCompatible(old, draft);
+        ChangeContext recording = context.withHistory(Action.REPLACE, ObjectKind.QUERY, draft.name(), draft.sql());
         boolean discardsState = draft.options().discardsState();
         if (!discardsState
                 && old.suspension() == null
                 && draft.plan().equals(old.query().plan())
                 && !draft.changesPartitioningOption(old)) {
-            return keepVersion(context, old, draft);
+            return keepVersion(recording, old, draft);
         }
         QuerySuccession succession = new QuerySuccession(
-                context, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
+                recording, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
         FailedOutput output = new FailedOutput(context, old);
         return (discardsState
                         ? output.completeBefore(
@@ -58,7 +61,7 @@ final class QueryReplacement {
         QueryEntry updated = old.withDefinition(
                 draft.sql(),
                 QueryVersion.inheritOptions(old, draft.options()),
-                old.limits().withOverrides(draft.options().limits()));
+                draft.options().overrideLimits(old.limits()));
         return updated.equals(old)
                 ? context.skipStatement("query \"%s\" is unchanged".formatted(draft.name()))
                 : context.recordChanges(List.of(updated));

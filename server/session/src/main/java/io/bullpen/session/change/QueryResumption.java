@@ -1,6 +1,7 @@
 package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -9,6 +10,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.source.StreamTail;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -23,7 +25,7 @@ final class QueryResumption {
         StandingQuery query = old.query();
         QueryDraft draft = QueryDraft.copyOf(old, statement.options());
         QuerySuccession succession = new QuerySuccession(
-                context,
+                context.withHistory(Action.ALTER, ObjectKind.QUERY, query.name(), "resume"),
                 old,
                 draft,
                 "to continue after a gap, run ALTER QUERY \"%s\" RESUME WITH ('start' = 'latest')"

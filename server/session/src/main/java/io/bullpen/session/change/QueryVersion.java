@@ -60,7 +60,7 @@ record QueryVersion(
                 old.topic(),
                 old.owner(),
                 options,
-                old.limits().withOverrides(draft.options().limits()),
+                draft.options().overrideLimits(old.limits()),
                 endNanos,
                 endings,
                 UnaryOperator.identity());
@@ -76,6 +76,7 @@ record QueryVersion(
         SortedMap<String, String> options = new TreeMap<>(overrides.written());
         options.keySet().removeAll(Set.of("start", "state"));
         old.options().forEach((name, value) -> options.putIfAbsent(name, value));
+        options.values().removeIf(String::isEmpty);
         return options;
     }
 

@@ -2,12 +2,14 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.rows.TableVersion;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,9 +31,10 @@ final class ReferenceChanges {
                 .filter(query -> CatalogLookup.readsTable(query, table))
                 .map(QueryEntry::dataflowId)
                 .collect(Collectors.toSet());
+        ChangeContext recording = context.withHistory(Action.UPDATE, ObjectKind.TABLE, table, edit.formatSummary());
         CompletableFuture<Catalog> recorded = readingDataflowIds.isEmpty()
-                ? context.recordChanges(applyFromBeginning(entry, edit))
-                : applyAtCut(context, entry, edit, readingDataflowIds);
+                ? recording.recordChanges(applyFromBeginning(entry, edit))
+                : applyAtCut(recording, entry, edit, readingDataflowIds);
         return recorded.thenApply(_ -> edit);
     }
 

@@ -79,7 +79,7 @@ public record SessionUser(String name, boolean authenticated, Set<String> verifi
         }
     }
 
-    private boolean isAdministrator(Catalog catalog) {
+    public boolean isAdministrator(Catalog catalog) {
         return !authenticated
                 || name.equals(Credentials.ADMINISTRATOR)
                 || catalog.findUser(name).filter(UserEntry::administrator).isPresent();

@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -16,11 +17,14 @@ import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.rows.ColumnLists;
 import io.bullpen.session.source.DerivedColumns;
 import io.bullpen.session.source.TopicSample;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.StreamDefinition;
 import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.sql.lexer.Intervals;
@@ -50,7 +54,7 @@ final class TableChanges {
         }
         checkNameIsFree(context.catalog(), name);
         return switch (statement.table()) {
-            case ReferenceTable table -> context.recordChanges(List.of(new ReferenceEntry(table, List.of())));
+            case ReferenceTable table -> recordTable(table, new ReferenceEntry(table, List.of()));
             case StreamTable declared -> {
                 StreamTable table = bindCluster(declared);
                 yield context.log()
@@ -66,8 +70,9 @@ final class TableChanges {
 
     CompletableFuture<Catalog> setOptions(Statement.SetTableOptions statement) {
         StreamEntry stream = CatalogLookup.requireStream(context.catalog(), statement.table());
-        return context.recordChanges(List.of(new CatalogChange.SetTiming(
-                stream.table().name(), applyOptions(stream.timing(), statement.options()))));
+        return context.withHistory(Action.ALTER, ObjectKind.TABLE, statement.table(), "set " + statement.options())
+                .recordChanges(List.of(new CatalogChange.SetTiming(
+                        stream.table().name(), applyOptions(stream.timing(), statement.options()))));
     }
 
     CompletableFuture<Catalog> dropTable(Statement.Drop statement) {
@@ -77,9 +82,10 @@ final class TableChanges {
             return context.skipDrop(statement);
         }
         checkNoReaders(CatalogLookup.requireTable(catalog, name).name());
-        Dependents.checkDrop(catalog, name);
+        Dependents.checkDrop(context, name);
         return Dataflows.removeDataflows(context, catalog.listDataflows(name))
-                .thenCompose(_ -> context.recordChanges(List.of(new CatalogChange.RemoveTable(name))));
+                .thenCompose(_ -> context.withHistory(Action.DROP, ObjectKind.TABLE, name, "")
+                        .recordChanges(List.of(new CatalogChange.RemoveTable(name))));
     }
 
     /** All objects but users share one namespace, because {@code DESCRIBE} takes any. */
@@ -88,7 +94,7 @@ final class TableChanges {
         if (definition != null) {
             throw new QueryException(
                     SqlState.DUPLICATE_OBJECT,
-                    Statement.ObjectKind.of(definition).formatName(name)
+                    ObjectKind.of(definition).formatName(name)
                             + " already exists; drop or replace it, or choose another name");
         }
         if (CatalogLookup.findTable(catalog, name).isPresent()) {
@@ -156,8 +162,15 @@ final class TableChanges {
                                                         + " other records late; set message.timestamp.type=LogAppendTime on the topic")
                                                 .formatted(table.topic()));
                     }
-                    return context.recordChanges(List.of(sampled));
+                    return recordTable(table, sampled);
                 });
+    }
+
+    /** The history omits the options, because a URL among them can contain a password. */
+    private CompletableFuture<Catalog> recordTable(Table table, CatalogChange entry) {
+        return context.withHistory(
+                        Action.CREATE, ObjectKind.TABLE, table.name(), ColumnLists.formatNames(table.columns()))
+                .recordChanges(List.of(entry));
     }
 
     private static StreamTiming applyOptions(StreamTiming timing, Map<String, String> options) {

@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -10,6 +11,7 @@ import io.bullpen.security.Credentials;
 import io.bullpen.security.ScramVerifier;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,7 +49,8 @@ record UserChanges(ChangeContext context, SessionUser actor) {
             return context.skipDrop(statement);
         }
         checkOwnsNothing(requireUser(statement.name()));
-        return context.recordChanges(List.of(new CatalogChange.RemoveUser(statement.name())));
+        return context.withHistory(Action.DROP, ObjectKind.USER, statement.name(), "")
+                .recordChanges(List.of(new CatalogChange.RemoveUser(statement.name())));
     }
 
     /** A later user with the same name would otherwise inherit the objects. */
@@ -68,7 +71,10 @@ record UserChanges(ChangeContext context, SessionUser actor) {
             context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
         }
         actor.acceptVerifier(user);
-        return context.recordChanges(List.of(user));
+        Action action = findUser(user.name()).isPresent() ? Action.ALTER : Action.CREATE;
+        return context.withHistory(
+                        action, ObjectKind.USER, user.name(), user.administrator() ? "administrator" : "analyst")
+                .recordChanges(List.of(user));
     }
 
     private UserEntry requireUser(String name) {

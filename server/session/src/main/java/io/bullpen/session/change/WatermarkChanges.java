@@ -2,6 +2,7 @@ package io.bullpen.session.change;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.PartitionAddition;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -12,6 +13,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +29,16 @@ final class WatermarkChanges {
         // The offsets are sampled while the readers are held. Otherwise a reader could accept a record beyond them
         // that a replay would find late.
         return context.checkSourceTopic(stream)
-                .thenCompose(_ -> context.recordAtCut(
-                        new ClusterControl.Hold.Readers(statement.table()),
-                        (catalog, cutNanos) -> context.log()
-                                .listOffsets(stream.table().topic())
-                                .thenApply(offsets -> listChanges(statement, catalog, cutNanos, offsets))));
+                .thenCompose(_ -> context.withHistory(
+                                Action.UPDATE,
+                                ObjectKind.TABLE,
+                                statement.table(),
+                                "advance watermark to " + ValueText.formatTimestamp(statement.timeNanos()))
+                        .recordAtCut(
+                                new ClusterControl.Hold.Readers(statement.table()),
+                                (catalog, cutNanos) -> context.log()
+                                        .listOffsets(stream.table().topic())
+                                        .thenApply(offsets -> listChanges(statement, catalog, cutNanos, offsets))));
     }
 
     /** Includes the partitions that the coordinator has yet to notice, which would otherwise hold the watermark. */

@@ -85,9 +85,13 @@ public final class CatalogLookup {
 
     /** Formats the kind and the name of one of {@link #collectDefinitions}. */
     public static String formatName(Catalog catalog, Definition definition) {
-        boolean isQuery = !catalog.definitions().containsKey(definition.name());
-        return (isQuery ? Statement.ObjectKind.QUERY : Statement.ObjectKind.of(definition))
-                .formatName(definition.name());
+        return getKind(catalog, definition).formatName(definition.name());
+    }
+
+    public static Statement.ObjectKind getKind(Catalog catalog, Definition definition) {
+        return catalog.definitions().containsKey(definition.name())
+                ? Statement.ObjectKind.of(definition)
+                : Statement.ObjectKind.QUERY;
     }
 
     public static Optional<Definition> findDefinition(Catalog catalog, Statement.ObjectKind kind, String name) {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -52,6 +53,19 @@ public final class Project {
         }
     }
 
+    public static boolean isSqlFile(String path) {
+        return path.toLowerCase(Locale.ROOT).endsWith(".sql");
+    }
+
+    Map<String, Declaration> getTables() {
+        return tables;
+    }
+
+    /** Returns the views, functions and queries by name. */
+    Map<String, Declaration> getDefinitions() {
+        return definitions;
+    }
+
     /** Returns the tables by name. Without access to Kafka, each must list its columns. */
     public Map<String, Table> translateTables() {
         Map<String, Table> translated = new LinkedHashMap<>();
@@ -79,6 +93,10 @@ public final class Project {
             rowsByTable.put(source.table(), source.declaration().locateErrors(() -> {
                 ReferenceTable table = requireReference(source.table());
                 RowEdit edit = source.reader().apply(new TableVersion(table, earlier), notices);
+                if (edit.getRowCount() == 0) {
+                    throw new QueryException(
+                            SqlState.BAD_COPY_FILE_FORMAT, "the data has no rows; use TRUNCATE to empty the table");
+                }
                 if (edit.truncate()
                         && rowSources.stream()
                                         .filter(other -> other.table().equals(table.name()))

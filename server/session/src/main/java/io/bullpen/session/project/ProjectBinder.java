@@ -43,6 +43,11 @@ final class ProjectBinder {
         }
     }
 
+    /** Returns all definitions, of which each declared one follows those that it uses. */
+    Collection<Definition> listDefinitions() {
+        return definitions.values();
+    }
+
     Map<String, LogicalPlan> getPlans() {
         return plans;
     }

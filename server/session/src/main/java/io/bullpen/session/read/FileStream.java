@@ -60,7 +60,6 @@ public final class FileStream {
         emptyColumns = new ArrayList<>(table.listFieldColumns());
         file.readRecords(
                 table.listFieldColumns(),
-                _ -> {},
                 (json, lineNumber) -> addRecord(
                         new FileRecord(lineNumber, json.getBytes(StandardCharsets.UTF_8)),
                         problem -> notices.accept("%s: line %d: %s".formatted(file.name(), lineNumber, problem))));

@@ -37,7 +37,7 @@ public final class ColumnLists {
                                 .formatted(table.name(), name, formatNames(table.columns()))));
     }
 
-    static String formatNames(List<Column> columns) {
+    public static String formatNames(List<Column> columns) {
         return columns.stream().map(Column::name).collect(Collectors.joining(", ", "(", ")"));
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.session.rows;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.session.value.ValueText;
 import java.util.ArrayList;
@@ -134,11 +135,23 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
         if (field == null || (field.isBlank() && column.type().kind() != TypeKind.VARCHAR)) {
             return null;
         }
+        if (isAmbiguous(field, column)) {
+            throw new QueryException(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "column \"%s\": the point in \"%s\" may separate thousands; write the integer without it"
+                            .formatted(column.name(), field));
+        }
         try {
             return ValueText.parseValue(field, column.type());
         } catch (QueryException e) {
             throw new QueryException(e.getState(), "column \"%s\": %s".formatted(column.name(), e.getMessage()));
         }
+    }
+
+    static boolean isAmbiguous(String field, Column column) {
+        return field.endsWith(".000")
+                && List.of(SqlType.INT, SqlType.BIGINT).contains(column.type())
+                && field.matches("[-+]?[1-9]\\d{0,2}\\.000");
     }
 
     private static int findField(List<String> names, Column column) {

@@ -59,13 +59,13 @@ public record DataFile(String name, String text) {
     }
 
     /** Passes each record, which may be invalid, to {@code visitor} as JSON, with its line number. */
-    public void readRecords(List<Column> columns, Consumer<String> unknownFields, ObjLongConsumer<String> visitor) {
+    public void readRecords(List<Column> columns, ObjLongConsumer<String> visitor) {
         if (isJson()) {
             readLines(visitor);
         } else {
             readCsv(
                     columns,
-                    unknownFields,
+                    _ -> {},
                     (fields, lineNumber) -> visitor.accept(formatObject(fields, columns), lineNumber));
         }
     }
@@ -126,8 +126,10 @@ public record DataFile(String name, String text) {
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
             String field = fields.get(index);
-            boolean needsParsing =
-                    field == null || field.isBlank() || column.type().kind() == TypeKind.BOOLEAN;
+            boolean needsParsing = field == null
+                    || field.isBlank()
+                    || column.type().kind() == TypeKind.BOOLEAN
+                    || CopyLayout.isAmbiguous(field, column);
             object.putPOJO(column.name(), needsParsing ? CopyLayout.parseField(field, column) : field);
         }
         return object.toString();

@@ -26,6 +26,10 @@ public record RowEdit(
         return Math.max(deletedRows.size(), insertedRows.size());
     }
 
+    public String formatSummary() {
+        return "rows removed: %s, added: %d".formatted(truncate ? "all" : deletedRows.size(), insertedRows.size());
+    }
+
     public ReferenceEntry.Change toChange(long timeNanos) {
         return new ReferenceEntry.Change(timeNanos, truncate, deletedRows, insertedRows);
     }

@@ -4,10 +4,12 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.plan.expression.Expressions;
@@ -44,7 +46,8 @@ public final class ObjectDescription {
         this.catalog = catalog;
     }
 
-    public static ResultTable describeObject(Catalog catalog, Namespace namespace, Statement.Describe statement) {
+    public static ResultTable describeObject(
+            Catalog catalog, ClusterStatus status, Namespace namespace, Statement.Describe statement) {
         ObjectDescription description = new ObjectDescription(catalog);
         String name = statement.name();
         Definition definition = catalog.definitions().get(name);
@@ -55,7 +58,7 @@ public final class ObjectDescription {
         } else if (statement.kind() == Statement.ObjectKind.QUERY
                 || (statement.kind() == null
                         && CatalogLookup.findQuery(catalog, name).isPresent())) {
-            description.addQuery(CatalogLookup.requireQuery(catalog, name));
+            description.addQuery(CatalogLookup.requireQuery(catalog, name), status);
         } else if (CatalogLookup.requireTable(catalog, name) instanceof StreamTable stream) {
             description.addStream(stream, namespace);
         } else {
@@ -83,6 +86,7 @@ public final class ObjectDescription {
         }
         Map<String, String> options = new TreeMap<>(table.options());
         options.putAll(catalog.getStream(table.name()).timing().written());
+        options.values().removeIf(String::isEmpty);
         addOptions(options);
         String latenessSeconds = BigDecimal.valueOf(table.latenessNanos(), 9)
                 .stripTrailingZeros()
@@ -136,7 +140,24 @@ public final class ObjectDescription {
         addProperty("sql", definition.sql());
     }
 
-    private void addQuery(QueryEntry entry) {
+    /** Describes the version that is publishing, and then {@code current} if that has yet to replace it. */
+    private void addQuery(QueryEntry current, ClusterStatus status) {
+        QueryEntry publishing = QueryLineage.of(catalog, current).listWriters().stream()
+                .filter(writer -> writer.endNanos()
+                        > Math.max(
+                                writer.outputStartNanos(),
+                                status.findPublishedNanos(CatalogLookup.getDataflow(catalog, writer))))
+                .findFirst()
+                .orElse(current);
+        addVersion(publishing);
+        if (!publishing.equals(current)) {
+            ObjectDescription pending = new ObjectDescription(catalog);
+            pending.addVersion(current);
+            pending.rows.forEach(row -> rows.add(new Row("pending " + row.kind(), row.name(), row.value())));
+        }
+    }
+
+    private void addVersion(QueryEntry entry) {
         StandingQuery query = entry.query();
         addColumns(query.plan().columns());
         addOptions(entry.options());

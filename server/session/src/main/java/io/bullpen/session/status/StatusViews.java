@@ -2,6 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -41,6 +42,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
             case "functions" -> Optional.of(listFunctions());
             case "workers" -> Optional.of(listWorkers());
             case "watermarks" -> Optional.of(listWatermarks());
+            case "history" -> Optional.of(listHistory());
             case "users" -> Optional.of(listUsers());
             case "tasks" -> Optional.of(listTasks());
             default -> Optional.empty();
@@ -62,6 +64,17 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addText("returns", function -> function.resultType().toString())
                 .addText("owner", Definition::owner)
                 .addText("sql", Definition::sql)
+                .build();
+    }
+
+    private ResultTable listHistory() {
+        return new ResultTableBuilder<>(catalog.history().reversed())
+                .addTime("time", HistoryEntry::timeNanos)
+                .addText("user", HistoryEntry::user)
+                .addText("action", entry -> entry.action().name().toLowerCase(Locale.ROOT))
+                .addText("kind", HistoryEntry::kind)
+                .addText("name", HistoryEntry::name)
+                .addText("detail", HistoryEntry::detail)
                 .build();
     }
 

@@ -424,7 +424,8 @@ final class SimulatedClient {
         for (int key = 0; key < SimulatedFeed.KEY_COUNT - 1; key++) {
             rows.add(List.of("k" + key, "c" + random.nextInt(3)));
         }
-        return cluster.editCatalog(editor -> editor.editRows("names", _ -> RowEdit.of(true, List.of(), rows), _ -> {}));
+        return cluster.editCatalog(editor ->
+                editor.editRows("names", _ -> RowEdit.of(true, List.of(), rows), SimulatedCluster.USER, _ -> {}));
     }
 
     /** A fault may make a statement fail, but only with an error that is meant for users. */

@@ -30,7 +30,7 @@ import java.util.function.Function;
 
 /** Coordinators and workers on one simulator. A node's name is also its address. */
 public final class SimulatedCluster {
-    private static final SessionUser USER = SessionUser.ofTrusted("simulation");
+    public static final SessionUser USER = SessionUser.ofTrusted("simulation");
     private final Simulator simulator;
     private final SimulatedLog log;
     private final SimulatedNetwork network;
@@ -135,17 +135,18 @@ public final class SimulatedCluster {
     public CompletableFuture<?> executeStatement(String sql) {
         Statement statement = StatementParser.parseStatement(SqlText.of(sql));
         return editCatalog(editor -> switch (statement) {
-            case Statement.CreateTable table -> editor.createTable(table, _ -> {});
+            case Statement.CreateTable table -> editor.createTable(table, USER, _ -> {});
             case Statement.CreateQuery query -> editor.createQueries(List.of(query), USER, _ -> {});
             case Statement.CreateDefinition definition -> editor.createDefinition(definition, USER, _ -> {});
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
-            case Statement.Drop drop when drop.kind() == Statement.ObjectKind.TABLE -> editor.dropTable(drop, _ -> {});
-            case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop);
+            case Statement.Drop drop
+            when drop.kind() == Statement.ObjectKind.TABLE -> editor.dropTable(drop, USER, _ -> {});
+            case Statement.Drop drop when drop.purge() -> editor.purgeTopics(drop, USER);
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
-            case Statement.AddColumn add -> editor.addColumn(add, _ -> {});
-            case Statement.SetTableOptions set -> editor.setTableOptions(set);
-            case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, _ -> {});
-            case Statement.ResumeAfterGap resume -> editor.resumeAfterGap(resume, _ -> {});
+            case Statement.AddColumn add -> editor.addColumn(add, USER, _ -> {});
+            case Statement.SetTableOptions set -> editor.setTableOptions(set, USER);
+            case Statement.AdvanceWatermark advance -> editor.advanceWatermark(advance, USER, _ -> {});
+            case Statement.ResumeAfterGap resume -> editor.resumeAfterGap(resume, USER, _ -> {});
             default -> throw new IllegalArgumentException("the simulation cannot execute " + sql);
         });
     }

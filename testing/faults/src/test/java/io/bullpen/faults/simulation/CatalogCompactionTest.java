@@ -30,7 +30,8 @@ class CatalogCompactionTest extends ClusterFixture {
         execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, label VARCHAR)");
         // The snapshot needs several records.
         RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", "x".repeat(600_000))));
-        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, _ -> {})));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
         cluster.startCoordinator("standby");
         runFeed(3000);
         cluster.getProcess("standby").pause(Duration.ofMinutes(63).toMillis());

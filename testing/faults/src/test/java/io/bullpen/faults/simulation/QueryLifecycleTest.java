@@ -216,8 +216,8 @@ class QueryLifecycleTest extends ClusterFixture {
     void reportsTheRowsThatAnInnerJoinDrops() {
         startCluster("off");
         execute("CREATE TABLE names (name VARCHAR PRIMARY KEY)");
-        simulator.awaitResult(cluster.editCatalog(editor ->
-                editor.editRows("names", _ -> RowEdit.of(true, List.of(), List.of(List.of("k0"))), _ -> {})));
+        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows(
+                "names", _ -> RowEdit.of(true, List.of(), List.of(List.of("k0"))), SimulatedCluster.USER, _ -> {})));
         execute("CREATE QUERY joined AS SELECT e.name FROM events e JOIN names n ON e.name = n.name");
         runFeed(3000);
         assertOutputEqualsReference();

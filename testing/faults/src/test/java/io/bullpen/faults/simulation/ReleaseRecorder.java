@@ -94,7 +94,7 @@ final class ReleaseRecorder {
                 cluster.<Object>editCatalog(editor -> switch (StatementParser.parseStatement(SqlText.of(sql))) {
                     case Statement.CreateUser user -> editor.createUser(user, USER, _ -> {});
                     case Statement.Drop drop when sql.startsWith("DROP USER") -> editor.dropUser(drop, USER, _ -> {});
-                    case Statement.Drop drop when sql.startsWith("DROP TABLE") -> editor.dropTable(drop, _ -> {});
+                    case Statement.Drop drop when sql.startsWith("DROP TABLE") -> editor.dropTable(drop, USER, _ -> {});
                     default -> cluster.executeStatement(sql);
                 }));
     }
@@ -114,7 +114,7 @@ final class ReleaseRecorder {
     }
 
     void editRows(String table, RowEdit edit) {
-        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows(table, _ -> edit, _ -> {})));
+        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows(table, _ -> edit, USER, _ -> {})));
     }
 
     void takeCatalogSnapshot(boolean deleteHistory) {

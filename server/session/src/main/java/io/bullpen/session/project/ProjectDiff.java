@@ -1,0 +1,167 @@
+package io.bullpen.session.project;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.change.SessionUser;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The changes that make a catalog match a {@link Project}, in phases. Each phase needs the catalog that the previous
+ * one produces, which has the columns that a new table derives, or the versions that still read a table.
+ */
+public final class ProjectDiff {
+    private static final String UNDECLARED = "not in the files";
+
+    private final Project project;
+    private final boolean prune;
+    private final Map<String, ReferenceRows> declaredRows;
+    /** The objects that the files lack and the user may drop. */
+    private final Map<String, Statement.ObjectKind> undeclaredObjects = new TreeMap<>();
+
+    public ProjectDiff(Statement.Apply statement, Catalog catalog, SessionUser user, Consumer<String> notices) {
+        project = new Project(
+                statement.files().keySet().stream().filter(Project::isSqlFile).toList(),
+                path -> Optional.ofNullable(statement.files().get(path))
+                        .orElseThrow(
+                                () -> new QueryException(SqlState.UNDEFINED_OBJECT, "APPLY lacks the file " + path)));
+        if (project.getTables().isEmpty() && project.getDefinitions().isEmpty()) {
+            throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "no *.sql file has a CREATE statement");
+        }
+        prune = statement.prune();
+        declaredRows = project.readRows(notices);
+        boolean isAdministrator = user.isAdministrator(catalog);
+        CatalogLookup.collectDefinitions(catalog).forEach((name, definition) -> {
+            if (isAdministrator || definition.owner().equals(user.name())) {
+                undeclaredObjects.put(name, CatalogLookup.getKind(catalog, definition));
+            }
+        });
+        if (isAdministrator) {
+            CatalogLookup.listTables(catalog)
+                    .forEach(table -> undeclaredObjects.put(table.name(), Statement.ObjectKind.TABLE));
+        }
+        undeclaredObjects.keySet().removeAll(project.getTables().keySet());
+        undeclaredObjects.keySet().removeAll(project.getDefinitions().keySet());
+    }
+
+    /** Returns the definitions that the files declare, and the objects that are to be dropped. */
+    public Set<String> listManagedNames() {
+        Set<String> names = new HashSet<>(project.getDefinitions().keySet());
+        if (prune) {
+            names.addAll(undeclaredObjects.keySet());
+        }
+        return names;
+    }
+
+    public List<Function<Catalog, List<Change>>> listPhases() {
+        return List.of(
+                this::compareTables,
+                this::compareDefinitions,
+                catalog -> listDrops(catalog, Statement.ObjectKind.QUERY),
+                catalog -> listDrops(catalog, Statement.ObjectKind.VIEW),
+                catalog -> listDrops(catalog, Statement.ObjectKind.FUNCTION),
+                catalog -> listDrops(catalog, Statement.ObjectKind.TABLE));
+    }
+
+    private List<Change> compareTables(Catalog catalog) {
+        List<Change> changes = new ArrayList<>();
+        project.getTables()
+                .forEach((name, declaration) -> changes.addAll(declaration.locateErrors(() -> {
+                    TableDiff table = new TableDiff(declaration);
+                    table.compareDefinition(catalog);
+                    if (declaredRows.containsKey(name)) {
+                        table.compareRows(catalog, declaredRows.get(name), prune);
+                    }
+                    return table.getChanges();
+                })));
+        return changes;
+    }
+
+    private List<Change> compareDefinitions(Catalog catalog) {
+        Set<String> managedNames = listManagedNames();
+        Map<String, Definition> others = CatalogLookup.collectDefinitions(catalog);
+        others.keySet().removeAll(managedNames);
+        List<Table> tables = CatalogLookup.listTables(catalog).stream()
+                .filter(table -> !managedNames.contains(table.name()))
+                .toList();
+        ProjectBinder binder = new ProjectBinder(project.getDefinitions(), tables, others);
+        List<Change> changes = new ArrayList<>();
+        for (Definition definition : binder.listDefinitions()) {
+            Declaration declaration = project.getDefinitions().get(definition.name());
+            LogicalPlan plan = binder.getPlans().get(definition.name());
+            if (declaration != null) {
+                Optional<Change> change = plan == null
+                        ? compareDefinition(catalog, declaration, definition)
+                        : declaration.locateErrors(() -> QueryDiff.compareQuery(catalog, declaration, plan));
+                change.ifPresent(changes::add);
+            }
+        }
+        return changes;
+    }
+
+    private static Optional<Change> compareDefinition(Catalog catalog, Declaration declaration, Definition declared) {
+        Statement.CreateDefinition statement = (Statement.CreateDefinition) declaration.statement();
+        Change.Operation operation = new Change.Operation.Execute(statement.toReplacement());
+        Definition old = CatalogLookup.findDefinition(catalog, statement.getKind(), declared.name())
+                .orElse(null);
+        if (old == null) {
+            return Optional.of(
+                    new Change(Change.Action.CREATE, statement.getKind(), declared.name(), "", operation, declaration));
+        }
+        boolean hasSameSql = SqlScript.hasSameTokens(old.sql(), declared.sql());
+        return hasSameSql && getSignature(old).equals(getSignature(declared))
+                ? Optional.empty()
+                : Optional.of(new Change(
+                        Change.Action.REPLACE,
+                        statement.getKind(),
+                        declared.name(),
+                        hasSameSql ? "columns or types" : "SQL",
+                        operation,
+                        declaration));
+    }
+
+    private static List<?> getSignature(Definition definition) {
+        return switch (definition) {
+            case Definition.View view -> List.of(view.columns(), view.columnCounts());
+            case Definition.SqlFunction function -> List.of(function.parameters(), function.resultType());
+        };
+    }
+
+    private List<Change> listDrops(Catalog catalog, Statement.ObjectKind kind) {
+        return undeclaredObjects.keySet().stream()
+                .filter(name -> undeclaredObjects.get(name) == kind)
+                .map(name -> planDrop(catalog, kind, name))
+                .toList();
+    }
+
+    private Change planDrop(Catalog catalog, Statement.ObjectKind kind, String name) {
+        if (!prune) {
+            return Change.ofKept(kind, name, UNDECLARED);
+        }
+        return catalog.queries().values().stream()
+                        .anyMatch(entry -> !entry.isCurrent() && CatalogLookup.readsTable(entry, name))
+                ? Change.ofKept(kind, name, "a replaced query still reads it; prune again later")
+                : new Change(
+                        Change.Action.DROP,
+                        kind,
+                        name,
+                        UNDECLARED,
+                        new Change.Operation.Execute(new Statement.Drop(kind, name, true)),
+                        null);
+    }
+}

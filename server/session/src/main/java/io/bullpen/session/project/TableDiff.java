@@ -1,0 +1,148 @@
+package io.bullpen.session.project;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
+import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.rows.RowEdit;
+import io.bullpen.sql.ColumnDefinition;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StreamDefinition;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that make one table match its declaration. */
+final class TableDiff {
+    private final Declaration declaration;
+    private final Statement.CreateTable statement;
+    private final String name;
+    private final List<Change> changes = new ArrayList<>();
+
+    TableDiff(Declaration declaration) {
+        this.declaration = declaration;
+        statement = (Statement.CreateTable) declaration.statement();
+        name = statement.table().name();
+    }
+
+    List<Change> getChanges() {
+        return changes;
+    }
+
+    void compareDefinition(Catalog catalog) {
+        Optional<Table> stored = CatalogLookup.findTable(catalog, name);
+        if (stored.isEmpty()) {
+            addChange(Change.Action.CREATE, "", new Change.Operation.Execute(statement));
+        } else if (stored.get() instanceof StreamTable old && statement.table() instanceof StreamTable listed) {
+            StreamDefinition pending = statement.pending();
+            StreamTable declared =
+                    pending == null ? listed : pending.rebuildTable(old, QueryTranslator::translateColumn);
+            compareColumns(old, declared);
+            compareOptions(catalog.getStream(name), declared);
+        } else {
+            requireUnchanged(stored.get().equals(statement.table()), "its columns or its primary key");
+        }
+    }
+
+    void compareRows(Catalog catalog, ReferenceRows rows, boolean prune) {
+        ReferenceEntry entry = catalog.references().get(name);
+        Map<List<Object>, List<@Nullable Object>> undeclared = new LinkedHashMap<>(
+                entry == null ? Map.of() : entry.computeRows(Long.MAX_VALUE).rowsByPrimaryKey());
+        List<List<@Nullable Object>> deleted = new ArrayList<>();
+        List<List<@Nullable Object>> inserted = new ArrayList<>();
+        rows.rowsByPrimaryKey().forEach((key, row) -> {
+            List<@Nullable Object> old = undeclared.remove(key);
+            if (!row.equals(old)) {
+                Optional.ofNullable(old).ifPresent(deleted::add);
+                inserted.add(row);
+            }
+        });
+        if (prune) {
+            deleted.addAll(undeclared.values());
+        } else if (!undeclared.isEmpty()) {
+            changes.add(Change.ofKept(Statement.ObjectKind.TABLE, name, "rows not in the files: " + undeclared.size()));
+        }
+        RowEdit edit = RowEdit.of(false, deleted, inserted);
+        if (!edit.isEmpty()) {
+            addChange(Change.Action.UPDATE, edit.formatSummary(), new Change.Operation.EditRows(edit));
+        }
+    }
+
+    private void compareColumns(StreamTable old, StreamTable declared) {
+        List<Map.Entry<Column, ColumnSource>> oldColumns = listColumns(old);
+        List<Map.Entry<Column, ColumnSource>> newColumns = listColumns(declared);
+        for (int index = 0; index < oldColumns.size(); index++) {
+            requireUnchanged(
+                    index < newColumns.size() && oldColumns.get(index).equals(newColumns.get(index)),
+                    "the definition or the position of column \"%s\""
+                            .formatted(oldColumns.get(index).getKey().name()));
+        }
+        requireUnchanged(
+                old.timeColumnIndex() == declared.timeColumnIndex() && old.latenessNanos() == declared.latenessNanos(),
+                "its watermark");
+        List<String> oldNames = old.columns().stream().map(Column::name).toList();
+        List<ColumnDefinition> added = new ArrayList<>(
+                statement.pending() == null
+                        ? ColumnDefinition.listDecoded(declared)
+                        : statement.pending().getDefinitions());
+        added.removeIf(column -> oldNames.contains(column.name().value()));
+        if (!added.isEmpty()) {
+            addChange(
+                    Change.Action.ALTER,
+                    added.stream().map(column -> column.name().value()).collect(Collectors.joining(", ", "add (", ")")),
+                    new Change.Operation.Execute(new Statement.AddColumn(name, added, false)));
+        }
+    }
+
+    private void compareOptions(StreamEntry old, StreamTable declared) {
+        Predicate<String> isAlterable = Statement.SetTableOptions.NAMES::contains;
+        OptionDiff fixed = OptionDiff.compareOptions(
+                old.table().options(),
+                declared.options(),
+                isAlterable.negate().and(option -> !option.equals("connector")));
+        requireUnchanged(
+                fixed.values().isEmpty(), "the options " + fixed.values().keySet());
+        OptionDiff options = OptionDiff.compareOptions(old.timing().written(), declared.options(), isAlterable);
+        if (!options.values().isEmpty()) {
+            addChange(
+                    Change.Action.ALTER,
+                    String.join(", ", options.listDescriptions()),
+                    new Change.Operation.Execute(new Statement.SetTableOptions(name, options.values())));
+        }
+    }
+
+    private void addChange(Change.Action action, String detail, Change.Operation operation) {
+        changes.add(new Change(action, Statement.ObjectKind.TABLE, name, detail, operation, declaration));
+    }
+
+    private void requireUnchanged(boolean unchanged, String property) {
+        if (!unchanged) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "table \"%s\" cannot change %s; declare it as DESCRIBE shows it, or under another name"
+                            .formatted(name, property));
+        }
+    }
+
+    private static List<Map.Entry<Column, ColumnSource>> listColumns(StreamTable table) {
+        return IntStream.range(0, table.columns().size())
+                .mapToObj(index ->
+                        Map.entry(table.columns().get(index), table.sources().get(index)))
+                .filter(column -> !(column.getValue() instanceof ColumnSource.RowNumber))
+                .toList();
+    }
+}
