@@ -267,3 +267,13 @@ was losing half of its CPU time to other guests. A step starts when the sequence
 the longest checkpoint at f0c6555 took 2,096 ms, and the second longest 1,767.
 
 On one machine, 583,675 sampled rows equaled the reference. At that low rate, the busiest task computed 2.25 times the mean.
+
+## Fifth round: questions
+
+These were written before the runs. One machine answers none of them, because its tasks share links, compiled code and a disk.
+
+1. With relays on the network threads and fresher watermarks, do 200 forced one-core workers reach a worst p99 of 1.5 s? Do rounds still dominate?
+2. Do three brokers on separate machines, with logs on disk, hold the latency for ten minutes?
+3. With default options, how many of 200 workers does the job use, and is its worst p99 within 1 s?
+4. Do four times the machines carry three times the work of 3,000 queries, and do groups beat one dataflow?
+5. How much of one slow broker's delay could a placement of partitions by writer remove?
