@@ -76,7 +76,7 @@ So the target only bounds deliberate waiting: that machine cannot reach 250 ms.
 Two mistakes of the first version. It also delayed the steps of a backlog, whose rows are late already; a simulation test of partial
 commits found that. And the leader would have taken the waiting for load, and deferred merges, so its estimate now subtracts the interval.
 
-## Three brokers: the targets are missed
+## Three brokers
 
 The targets for all nodes together are 5 cores at 2M events/s and 3 at 250,000. These runs had one worker of four threads and logs in
 memory, on 32 vCPUs. The rows of each group ran side by side, except at 2M events/s, where each run measured 15 s.
@@ -100,6 +100,35 @@ A profile of one of three brokers (8 vCPUs, JSON, while draining a backlog after
 `write` to segments 25%, JIT compilation 17%, serving fetches 15%, network threads 14%, the followers' other work 8%, validation 6%.
 That run was the first to touch much of the VM's memory. 8f81eaf had 2.8 s later on the same VM, and the pair was not repeated there.
 
-Next to try: a longer linger in the generator, and waiting followers. The latter was not adopted from one noisy run, because it adds up to
-20 ms to every replicated write and makes idle followers poll. Not built: fewer partitions per commit, as each query has its own topic, and
-placing a writer's partitions on few brokers, as writers change with the task count and leaders with every failure.
+### Followers that never pause
+
+The second guess, that the 38,400 appends cost those cores, was wrong too. At 250,000 events/s, appending took a quarter of a broker's profile, most of
+it the first touch of the VM's memory. Most of the rest was fetching. Leader and follower each examine all 140 partitions that they share for every fetch, and a follower
+fetches again as soon as it has an answer. Any steady trickle of appends thus keeps six such loops running at full speed, whatever its rate.
+
+The bundled broker now delays a follower's fetch until 10 ms after its previous one. Each row below is one verified run of 20 s after 35 s of warm-up, with steps
+of 100 ms. The two rates ran side by side on 16 vCPUs each. The first row of each includes the first touch of memory: by the profile, about 0.6 cores at the lower
+rate, and up to 1.8 at the higher, where the second row still has about 1.4 of that.
+
+| events/s | fetch interval | generator's linger; consumer's interval, ms | broker cores | worker and coordinator | p50 | worst p99, ms |
+| --- | ---: | --- | ---: | ---: | ---: | ---: |
+| 2M, Avro | 0 | 5; 20 | 7.54 | 2.56 | 461 | 910 |
+| | **10** | 5; 20 | 4.80 | 2.51 | 487 | 1,010 |
+| | 10 | 50; 50 | 3.52 | 2.39 | 470 | 812 |
+| | 25 | 50; 50 | 2.96 | 2.44 | 860 | 1,379 |
+| 250,000, JSON | 0 | 5; 20 | 6.60 | 1.20 | 310 | 707 |
+| | **10** | 5; 20 | 2.88 | 1.19 | 366 | 764 |
+| | 10 | 50; 50 | 2.46 | 1.13 | 341 | 722 |
+| | 25 | 5; 20 | 2.19 | 1.19 | 680 | 1,207 |
+
+A result waits for at least five replicated writes in a row, each of which needs two fetches, so 25 ms costs far more latency than it saves CPU. The generator
+keeps Kafka's default linger, because a user's producers do. `replica.fetch.min.bytes` had gained less, since each append then examines the waiting fetch.
+This saves nothing on a Kafka cluster that the user brings. There, a larger `linger.ms` is the remedy: in an unfinished run with 50 ms and no limit, a broker's profile had
+as few samples as with both.
+
+At 2M events/s with both, one broker's profile had 0.27 cores for sockets, 0.20 for examining partitions, 0.15 for appends, 0.11 for decompressing and validating
+7.4 million records a second among the three, and 0.06 for the JIT compiler.
+
+### Fewer partitions per commit
+
+Not changed. The 300 queries have about 360 result partitions, a commit touches only those that have rows, and each query needs a topic of its own. At most a sixth could go.

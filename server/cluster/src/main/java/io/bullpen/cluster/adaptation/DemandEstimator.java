@@ -48,6 +48,9 @@ final class DemandEstimator {
 
     private double stateShares;
 
+    /** True if the last window had a lasting backlog. One window cannot distinguish that from a burst or the end of a pause. */
+    private boolean wasOverloaded;
+
     /** The tasks that the backlog calls for, or 0 without one. */
     private int backlogTaskCount;
 
@@ -70,6 +73,7 @@ final class DemandEstimator {
         LoadSample start = windowStart;
         if (start == null || start.generation() != sample.generation()) {
             warmUpStartMillis = sample.timeMillis();
+            wasOverloaded = false;
             windowStart = sample;
         } else if (sample.timeMillis() - start.timeMillis() >= WINDOW_MILLIS) {
             closeWindow(start, sample);
@@ -128,20 +132,24 @@ final class DemandEstimator {
         double windowFeedCores = measurable ? busyCores * seconds / eventSeconds : 0;
         feedCores = Math.min(lastFeedCores, windowFeedCores);
         lastFeedCores = windowFeedCores;
+        measureBacklog(start, end, seconds);
+    }
 
+    private void measureBacklog(LoadSample start, LoadSample end, double seconds) {
         double throughput = (double) (end.acceptedCount() - start.acceptedCount()) / seconds;
         double drainRate = (double) (start.unreadCount() - end.unreadCount()) / seconds;
-        if ((double) end.unreadCount() <= MAX_BACKLOG_SECONDS * throughput) {
+        boolean backlogged = (double) end.unreadCount() > MAX_BACKLOG_SECONDS * throughput;
+        boolean overloaded = backlogged
+                && (double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
+                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount();
+        if (!backlogged) {
             backlogTaskCount = 0;
             backlogThroughput = 0;
-        } else if ((double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
-                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount()
-                && throughput > SIGNIFICANT_RATIO * backlogThroughput) {
+        } else if (overloaded && wasOverloaded && throughput > SIGNIFICANT_RATIO * backlogThroughput) {
             backlogTaskCount = 2 * end.taskCount();
             backlogThroughput = throughput;
-            // The generation ends before a second window could confirm this load.
-            feedCores = windowFeedCores;
         }
+        wasOverloaded = overloaded;
     }
 
     private static int roundUp(double load) {

@@ -43,7 +43,7 @@ class DemandEstimatorTest {
     void leavesNoRoomForAStandbyIfABacklogNeedsItsThreads() {
         threadCount = 16;
         unreadCount = 1e9;
-        runFor(Duration.ofSeconds(15));
+        runFor(Duration.ofSeconds(20));
 
         assertThat(taskCounts).containsExactly(8, 32);
     }
@@ -107,6 +107,17 @@ class DemandEstimatorTest {
         runFor(Duration.ofMinutes(5));
         maxThroughput = 0;
         runFor(Duration.ofMinutes(5));
+
+        assertThat(taskCounts).containsExactly(8);
+    }
+
+    @Test
+    void addsNoTasksForABurstThatDrainsSoon() {
+        runFor(Duration.ofMinutes(5));
+        rate = 25e6;
+        runFor(Duration.ofSeconds(5));
+        rate = 2e6;
+        runFor(Duration.ofMinutes(1));
 
         assertThat(taskCounts).containsExactly(8);
     }

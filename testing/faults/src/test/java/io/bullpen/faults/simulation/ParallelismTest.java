@@ -3,6 +3,7 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.TaskDemand;
 import java.util.List;
@@ -75,6 +76,24 @@ class ParallelismTest extends ClusterFixture {
         assertOutputIsCurrent("separate");
         assertThat(countRecords("bullpen.late.events")).isOne();
         assertOutputEqualsReference();
+    }
+
+    @Test
+    void aWriterWithSlowCommitsDelaysNoOtherWritersResults() {
+        execute("CREATE QUERY delayed WITH ('partitions' = '1') AS SELECT name FROM events");
+        execute("CREATE QUERY prompt WITH ('partitions' = '1') AS SELECT name FROM events");
+        runFeed(3000);
+        String writerId = Namespace.DEFAULT.getOutputWriterId(
+                getDataflow("delayed").id(),
+                1,
+                getProgress("delayed").entry().query().getWriterTask(0, 8));
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).delayCommits(writerId, 10_000));
+
+        runFeed(8000);
+
+        // The feed has 20 rows per second.
+        assertThat(countRecords("bullpen.results.prompt") - countRecords("bullpen.results.delayed"))
+                .isGreaterThan(7 * 20);
     }
 
     private DataflowEntry getDataflow(String query) {

@@ -1,0 +1,44 @@
+# How many tasks a dataflow gets
+
+## Problem
+
+A dataflow had one task on every worker thread, and every stage waits for every task. So the main job, which needs under three cores, had a worst p99 of
+0.9 s on 4 cores, up to 2.4 s on 200 and 2.7 s on 1,000. Too few tasks are worse, however: the dataflow lags or pages while machines are idle.
+
+## Options
+
+These were compared by reasoning and in `DemandEstimatorTest`, which closes the loop with a model of a dataflow. Only the last ran on real machines.
+
+| input | why it is not enough |
+| --- | --- |
+| The cost model at the sampled rate | A table that is created at night meets the opening with the least count. |
+| The tasks' busy share | It falls at night too. A catch-up is always busy, and a cold process several times as busy as a warm one. |
+| Busy time per event, times the peak rate | At a low rate it is the fixed cost of steps: 5% of 8 tasks at 1,000 events/s would be 800 cores at 2M. |
+| Busy time, times arrived over processed records | A reader learns end offsets only when it fetches, so the end of a paused partition looks like a burst. |
+| **Busy time per second of event time**, stored as a peak | Chosen. It is the same during a backlog, so a catch-up even learns yesterday's opening. |
+
+The peak is stored in units of the model's cost, so dropping half of the queries halves it without a new measurement. It starts at the planner's
+assumed 2M events/s. A feed that is replayed faster than its event time defeats this measure, and a large history needs more than real time, so a backlog
+adds tasks by itself. That rule must not run away when brokers or a single partition are the limit. It needs busy tasks, and each doubling must have gained 20%.
+
+The headroom of 4 follows from the burst target. One second at five times the rate must drain within about 2 s, which needs a little over twice the load, and a
+dataflow may run with half of its demand to make room for a standby. The other constants were not tuned. The model gives `standard.sql` 16 tasks.
+
+Mistakes of the first version:
+
+- A load that was measured just before queries were dropped was divided by the new, lower estimate, and stored as a peak for a month. A changed estimate now restarts the warm-up.
+- Doubling the running tasks changed nothing if they were already half of the demand, beside a standby.
+- One window of 5 s was enough for the backlog rule, so a burst, a recovery or the end of a pause could restart a dataflow that was about to catch up. I found that by reading.
+
+## Groups
+
+More tasks do not divide everything. Each worker compiles every query's code, and each step calls every operator in every task, on ever smaller batches.
+Groups of queries divide both, but each group reads the source again, and shares nothing with the others.
+
+| option | finding |
+| --- | --- |
+| Leave a catch-up dataflow unmerged | It has a lower priority and no standby, and a replacement must merge into the dataflow of its predecessor. |
+| Split a running dataflow | Not built. It needs the inverse of a merge, for operators that both halves share. It would rebalance groups, and let old queries use added machines as groups. |
+| **A group number, chosen at creation** | Chosen. A group is what a set of streams already was: one primary, its catch-up dataflows, and side outputs that move if it stalls. |
+
+Groups get equal shares of a cluster that is too small for all. Shares in proportion to the demand would differ by two for nearly equal groups, because it is a power of two.
