@@ -55,6 +55,28 @@ The join stores input columns, and expressions are inlined after it. `(bid + ask
 The copies also keep every task's stored row current, so only the first step of a plan needs state from the owner. Stale copies are never removed:
 restoring merges them by time, and the newest wins. Filters of the right input must precede the exchange, so a split join has exchanges of its own.
 
+## Measurements
+
+A throwaway driver ran all tasks' graphs on one thread of an AMD EPYC VM, on decoded rows, so reading and decoding are excluded. It timed 100 steps of 100 ms after as many
+untimed ones, with two checkpoints. Cells are the range of three runs, in CPU nanoseconds.
+
+Thirty `ASOF` queries with different starts, filters and tolerances, over 2,000,000 quotes and 200,000 trades per second and 40,000 symbols, encoded 0.3 result rows per quote:
+
+| tasks | hottest symbol | per quote, with both exchanges | busiest task over the mean |
+| --- | --- | --- | --- |
+| 4 | 8% | 124 to 150 | 1.2 |
+| 4 | 50% | 119 to 144 | 1.9 |
+| 4 | 50%, split | 130 to 179 | 1.0 |
+| 16 | 8% | 141 to 176 | 1.6 |
+| 16 | 50% | 139 to 158 | 4.8 |
+| 16 | 50%, split | 157 to 180 | 1.2 |
+
+The join held 15 to 20 MB, most of it one step's rows, and a checkpoint had 0.6 MB.
+
+The worst case for an interval join is a key per row. A `LEFT JOIN` that held 200,000 such trades per second for 10 s took 1,860 to 2,190 ns per trade, because each step scanned all
+2,000,000 waiting keys, which had been guessed at 1 ns each. Buckets of time brought it to 860 to 1,720 ns. It needs about 200 bytes per held row. With 300 MB for those 400 MB, it first did not finish in 45 s:
+pages were in hash order, so about half of them were due in any step. With pages in the order of pending times, it takes 2,610 to 3,140 ns.
+
 ## What was wrong at first
 
 - A join adopted the partitioning of either input. A topic of cancels with one partition would have put all trades in one task for good.

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.join;
 
+import static io.bullpen.runtime.join.PendingKeys.NEVER;
 import static io.bullpen.runtime.join.RowStore.NONE;
 
 import io.bullpen.data.ByteReader;
@@ -22,7 +23,6 @@ import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.NamedSections;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * </pre>
  */
 public final class JoinOperator implements StatefulOperator {
-    private static final long NEVER = Long.MAX_VALUE;
+
     private static final int MIN_COMPACTION_ROWS = 64;
 
     private final Join plan;
@@ -54,11 +54,7 @@ public final class JoinOperator implements StatefulOperator {
     private final RowStore right;
     private final JoinOutput output;
 
-    /** The keys whose element of {@code pendingNanos} is not {@link #NEVER}. */
-    private final IntArrayList pendingKeyIds = new IntArrayList();
-
-    /** By key ID, a time before which the stored rows of the key yield no result. */
-    private final LongArrayList pendingNanos = new LongArrayList();
+    private final PendingKeys pendingKeys = new PendingKeys();
 
     private int[] keyIds = {};
     private boolean holdsRows;
@@ -122,7 +118,7 @@ public final class JoinOperator implements StatefulOperator {
         for (int row = 0; row < rowCount; row++) {
             if (keyIds[row] != NONE) {
                 store.markNewRow(keyIds[row], firstRow + row);
-                scheduleKey(keyIds[row], finishedNanos);
+                pendingKeys.scheduleKey(keyIds[row], finishedNanos);
             }
         }
     }
@@ -130,17 +126,7 @@ public final class JoinOperator implements StatefulOperator {
     @Override
     public void finishStep(Step step) {
         long endNanos = step.end().timeNanos();
-        int remainingCount = 0;
-        for (int i = 0; i < pendingKeyIds.size(); i++) {
-            int keyId = pendingKeyIds.getInt(i);
-            if (pendingNanos.getLong(keyId) < endNanos) {
-                pendingNanos.set(keyId, plan.outer() ? joinLeftRows(keyId, endNanos) : joinNewRows(keyId));
-            }
-            if (pendingNanos.getLong(keyId) != NEVER) {
-                pendingKeyIds.set(remainingCount++, keyId);
-            }
-        }
-        pendingKeyIds.size(remainingCount);
+        pendingKeys.visitDueKeys(endNanos, keyId -> plan.outer() ? joinLeftRows(keyId, endNanos) : joinNewRows(keyId));
         output.finishStep();
         finishedNanos = endNanos;
         holdsRows = false;
@@ -192,6 +178,10 @@ public final class JoinOperator implements StatefulOperator {
     @Override
     public KeyList listKeys() {
         int[] liveKeyIds = listKeyIds(Long.MIN_VALUE);
+        IntArrays.mergeSort(
+                liveKeyIds,
+                (first, second) ->
+                        Long.compare(pendingKeys.getPendingNanos(first), pendingKeys.getPendingNanos(second)));
         return new KeyList() {
             @Override
             public int size() {
@@ -211,7 +201,7 @@ public final class JoinOperator implements StatefulOperator {
             @Override
             public long getPendingNanos(int[] indexes) {
                 return Arrays.stream(toKeyIds(indexes))
-                        .mapToLong(pendingNanos::getLong)
+                        .mapToLong(pendingKeys::getPendingNanos)
                         .min()
                         .orElse(NEVER);
             }
@@ -227,8 +217,7 @@ public final class JoinOperator implements StatefulOperator {
         return keyTable.getRetainedBytes()
                 + left.getRetainedBytes()
                 + right.getRetainedBytes()
-                + (long) pendingNanos.elements().length * Long.BYTES
-                + (long) pendingKeyIds.elements().length * Integer.BYTES;
+                + pendingKeys.getRetainedBytes();
     }
 
     private static RowStore createStore(Join plan, int inputIndex) {
@@ -245,15 +234,8 @@ public final class JoinOperator implements StatefulOperator {
         if (count > 0) {
             keyIds = IntArrays.grow(keyIds, count, 0);
             keyTable.internKeys(keys, count, keyIds);
-            reserveKeys();
-        }
-    }
-
-    private void reserveKeys() {
-        left.reserveKeys(keyTable.size());
-        right.reserveKeys(keyTable.size());
-        while (pendingNanos.size() < keyTable.size()) {
-            pendingNanos.add(NEVER);
+            left.reserveKeys(keyTable.size());
+            right.reserveKeys(keyTable.size());
         }
     }
 
@@ -267,13 +249,7 @@ public final class JoinOperator implements StatefulOperator {
 
     private void scheduleLeftRows(int keyId) {
         if (plan.outer() && left.getFirstRow(keyId) != NONE) {
-            scheduleKey(keyId, addSaturated(left.getTime(left.getFirstRow(keyId)), range.getDelayNanos()));
-        }
-    }
-
-    private void scheduleKey(int keyId, long timeNanos) {
-        if (pendingNanos.set(keyId, timeNanos) == NEVER) {
-            pendingKeyIds.add(keyId);
+            pendingKeys.scheduleKey(keyId, addSaturated(left.getTime(left.getFirstRow(keyId)), range.getDelayNanos()));
         }
     }
 
@@ -291,7 +267,7 @@ public final class JoinOperator implements StatefulOperator {
         return row == NONE ? NEVER : addSaturated(left.getTime(row), delayNanos);
     }
 
-    /** Emits the pairs of an inner join whose later row is new, one event time after another, and returns {@link #NEVER}. */
+    /** Emits the pairs of an inner join whose later row is new, one event time after another, and returns {@link PendingKeys#NEVER}. */
     private long joinNewRows(int keyId) {
         int leftRow = left.takeFirstNewRow(keyId);
         int rightRow = right.takeFirstNewRow(keyId);
@@ -366,9 +342,7 @@ public final class JoinOperator implements StatefulOperator {
         right.compactRows(retainedKeyIds);
         if (retainedKeyIds.length < keyTable.size()) {
             keyTable.retainKeys(retainedKeyIds, retainedKeyIds.length);
-            pendingKeyIds.clear();
-            pendingNanos.clear();
-            reserveKeys();
+            pendingKeys.clear();
             IntStream.range(0, keyTable.size()).forEach(this::scheduleLeftRows);
         }
         compactionRowCount = 2L * (left.getRowCount() + right.getRowCount()) + keyTable.size() + MIN_COMPACTION_ROWS;
