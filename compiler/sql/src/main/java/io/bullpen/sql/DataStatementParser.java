@@ -24,15 +24,31 @@ final class DataStatementParser {
     }
 
     boolean isAtRowSource() {
-        return isAtQuery() || cursor.peekToken().matches("subscribe");
+        return isAtQuery()
+                || Stream.of("subscribe", "compare").anyMatch(cursor.peekToken()::matches)
+                || (cursor.peekToken().matches("explain") && cursor.peekToken(1).matches("result"));
     }
 
     private boolean isAtQuery() {
         return Stream.of("select", "with", "(").anyMatch(cursor.peekToken()::matches);
     }
 
-    /** Reads a SELECT or a SUBSCRIBE. */
+    /** Reads a SELECT, SUBSCRIBE, EXPLAIN RESULT or COMPARE QUERY. */
     Statement readRowSource() {
+        if (cursor.tryConsume("explain", "result")) {
+            cursor.expectTokens("of");
+            String query = cursor.readIdentifier("a query name").value();
+            cursor.expectTokens("where");
+            return new Statement.ExplainResult(query, readFragment());
+        }
+        if (cursor.tryConsume("compare")) {
+            cursor.expectTokens("query");
+            String query = cursor.readIdentifier("a query name").value();
+            cursor.expectTokens("with", "(");
+            SqlText proposed = readQuery();
+            cursor.expectTokens(")", "where");
+            return new Statement.CompareQuery(query, proposed, readFragment());
+        }
         return cursor.tryConsume("subscribe") ? readSubscribe() : new Statement.Select(readQuery());
     }
 

@@ -123,6 +123,12 @@ public sealed interface Statement {
     /** Explains a standing query. */
     record ExplainQuery(String name, boolean analyze) implements Statement {}
 
+    /** Lists the source records of the past results that satisfy {@code condition}. */
+    record ExplainResult(String query, SqlText condition) implements Statement {}
+
+    /** Lists the past results that satisfy {@code condition} and would differ under the definition {@code proposed}. */
+    record CompareQuery(String query, SqlText proposed, SqlText condition) implements Statement {}
+
     /** Raises the watermark of {@code partition}, or of every partition if it is null. */
     record AdvanceWatermark(
             String table, long timeNanos, @Nullable Integer partition, boolean force) implements Statement {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses one statement by recursive descent. Embedded queries and expressions are only delimited here. */
 public final class StatementParser {
     private static final String STATEMENT_KEYWORDS = "SELECT, CREATE, DROP, ALTER, SHOW, DESCRIBE, EXPLAIN, ANALYZE,"
-            + " SUBSCRIBE, COPY, INSERT, UPDATE, DELETE or TRUNCATE";
+            + " COMPARE, SUBSCRIBE, COPY, INSERT, UPDATE, DELETE or TRUNCATE";
 
     private final TokenCursor cursor;
     private final DefinitionParser definitions;

@@ -139,6 +139,8 @@ final class ClientSession implements SqlSession {
                     Statement.Describe _,
                     Statement.Explain _,
                     Statement.ExplainQuery _,
+                    Statement.ExplainResult _,
+                    Statement.CompareQuery _,
                     Statement.Analyze _,
                     Statement.DeclareCursor _,
                     Statement.Fetch _,
@@ -189,7 +191,9 @@ final class ClientSession implements SqlSession {
             case Statement.Unlisten _ -> Execution.withoutRows(() -> new Result.Completion("UNLISTEN"));
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
-            case Statement.Subscribe subscribe -> reads.prepareSubscribe(subscribe);
+            case Statement.Subscribe subscribe -> reads.getSelects().prepareSubscribe(subscribe);
+            case Statement.ExplainResult explain -> reads.getSelects().prepareExplainResult(explain);
+            case Statement.CompareQuery compare -> reads.getSelects().prepareCompare(compare);
             case Statement.DeclareCursor declare ->
                 cursors.prepareDeclare(declare, prepareExecution(declare.source(), batcher));
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);

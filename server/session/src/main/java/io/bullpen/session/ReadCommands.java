@@ -38,8 +38,8 @@ final class ReadCommands {
                 () -> new Result.Rows(ResultCursor.of(SystemCatalog.readRows(sql, context))));
     }
 
-    Execution prepareSubscribe(Statement.Subscribe statement) {
-        return selects.prepareSubscribe(statement);
+    SelectCommands getSelects() {
+        return selects;
     }
 
     Execution prepareShow(Statement.Show statement) {

@@ -1,7 +1,9 @@
 package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
@@ -10,10 +12,19 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.session.inspect.ResultCondition;
+import io.bullpen.session.inspect.ResultDifferences;
+import io.bullpen.session.inspect.ResultLineage;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
+import io.bullpen.session.read.Replay;
+import io.bullpen.session.read.TimeAnalysis;
 import io.bullpen.session.rows.TableVersion;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
@@ -25,25 +36,36 @@ import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** {@code SELECT} and {@code SUBSCRIBE}: chooses the source of their rows. */
+/** {@code SELECT}, {@code SUBSCRIBE}, {@code EXPLAIN RESULT} and {@code COMPARE QUERY}: chooses the source of their rows. */
 final class SelectCommands {
     private static final int TOPIC_READER_MEBIBYTES = 2;
     private static final int SORT_MEBIBYTES = 32;
 
+    /** Covers the replays of a statement, and the boxed rows or keys that it holds besides. */
+    private static final int INSPECTION_MEBIBYTES = QueryPreview.MAX_MEBIBYTES + 48;
+
     private final ClusterControl control;
     private final LogService log;
+    private final Namespace namespace;
     private final InstantSource clock;
     private final ReadBudget budget;
     private final Consumer<String> notices;
 
     SelectCommands(
-            ClusterControl control, LogService log, InstantSource clock, ReadBudget budget, Consumer<String> notices) {
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            ReadBudget budget,
+            Consumer<String> notices) {
         this.control = control;
         this.log = log;
+        this.namespace = namespace;
         this.clock = clock;
         this.budget = budget;
         this.notices = notices;
@@ -68,6 +90,39 @@ final class SelectCommands {
                     TOPIC_READER_MEBIBYTES, () -> CommittedRows.openSubscription(log, control, entry, position));
             return new Result.Rows(filter == null ? rows : LocalSelect.filterRows(rows, columns, filter));
         });
+    }
+
+    Execution prepareExplainResult(Statement.ExplainResult statement) {
+        Catalog catalog = control.getCatalog();
+        QueryLineage query = QueryLineage.of(catalog, CatalogLookup.requireQuery(catalog, statement.query()));
+        var condition = new ResultCondition(
+                statement.query(), statement.condition(), CatalogLookup.collectDefinitions(catalog), clock.instant());
+        return new Execution(
+                ResultLineage.COLUMNS,
+                () -> new Result.Rows(budget.openCursor(
+                        INSPECTION_MEBIBYTES, () -> new ResultLineage(createReplay(1), query, condition, notices))));
+    }
+
+    Execution prepareCompare(Statement.CompareQuery statement) {
+        Catalog catalog = control.getCatalog();
+        QueryLineage query = QueryLineage.of(catalog, CatalogLookup.requireQuery(catalog, statement.query()));
+        Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
+        LogicalPlan proposed =
+                QueryTranslator.translateQuery(statement.proposed(), CatalogLookup.listTables(catalog), definitions);
+        var condition = new ResultCondition(statement.query(), statement.condition(), definitions, clock.instant());
+        return new Execution(
+                ResultDifferences.COLUMNS,
+                () -> new Result.Rows(budget.openCursor(
+                        INSPECTION_MEBIBYTES,
+                        () -> new ResultDifferences(createReplay(2), query, proposed, condition, notices))));
+    }
+
+    private Replay createReplay(int cursorCount) {
+        return new Replay(control, log, namespace, getNowNanos(), QueryPreview.MAX_MEBIBYTES / cursorCount, notices);
+    }
+
+    private long getNowNanos() {
+        return Instant.EPOCH.until(clock.instant()).toNanos();
     }
 
     private ResultCursor<List<@Nullable Object>> openRows(Catalog catalog, BoundedQuery query)
@@ -99,10 +154,17 @@ final class SelectCommands {
 
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
             throws InterruptedException {
+        if (TimeAnalysis.hasTimeBound(query.plan())) {
+            LogicalNode.Project root = query.plan().root();
+            return budget.openCursor(
+                    QueryPreview.MAX_MEBIBYTES,
+                    () -> new OrderedRows(
+                            query, createReplay(1).openRows(root, NamedExpression.toReferences(root.columns()), null)));
+        }
         if (query.limit() == null) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "stream \"%s\" has no end; add LIMIT for a preview, or write CREATE QUERY name AS SELECT ..."
+                    "stream \"%s\" has no end; add LIMIT for a preview, bound its event time, or write CREATE QUERY name AS SELECT ..."
                             .formatted(query.plan().findStream().name()));
         }
         return budget.openCursor(
@@ -110,11 +172,6 @@ final class SelectCommands {
                 () -> new OrderedRows(
                         query,
                         new QueryPreview(
-                                log,
-                                catalog,
-                                query.plan(),
-                                QueryPreview.MAX_RECORD_COUNT,
-                                Instant.EPOCH.until(clock.instant()).toNanos(),
-                                notices)));
+                                log, catalog, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices)));
     }
 }

@@ -59,7 +59,10 @@ public final class SqlEngine implements SqlService {
                 control,
                 settings,
                 new ReadCommands(
-                        control, namespace, settings, new SelectCommands(control, log, clock, readBudget, notices)),
+                        control,
+                        namespace,
+                        settings,
+                        new SelectCommands(control, log, namespace, clock, readBudget, notices)),
                 writes,
                 new ApplyCommand(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),

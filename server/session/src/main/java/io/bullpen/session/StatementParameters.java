@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.table.Table;
+import io.bullpen.session.inspect.ResultCondition;
 import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.rows.ColumnLists;
@@ -39,6 +40,11 @@ final class StatementParameters {
             case Statement.Select select -> bindQuery(select.query());
             case Statement.CreateQuery create -> bindQuery(create.query());
             case Statement.Explain explain -> bindQuery(explain.query());
+            case Statement.ExplainResult explain -> bindResultCondition(explain.query(), explain.condition());
+            case Statement.CompareQuery compare -> {
+                bindQuery(compare.proposed());
+                bindResultCondition(compare.query(), compare.condition());
+            }
             case Statement.DeclareCursor declare -> bindStatement(declare.source());
             case Statement.CopyOut copy -> bindStatement(copy.source());
             case Statement.Subscribe subscribe ->
@@ -73,6 +79,12 @@ final class StatementParameters {
     private void bindQuery(SqlText query) {
         var _ = QueryTranslator.translateSelect(
                 query, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), Instant.EPOCH);
+    }
+
+    private void bindResultCondition(String query, SqlText condition) {
+        var _ = new ResultCondition(query, condition, CatalogLookup.collectDefinitions(catalog), Instant.EPOCH)
+                .bindPredicate(
+                        CatalogLookup.requireQuery(catalog, query).query().plan());
     }
 
     private static void bindAssignments(Table table, Collection<String> names, List<SqlText> values) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Json;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.source.SideRecord;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
@@ -66,6 +68,20 @@ abstract class SessionFixture {
 
     void appendValue(String topic, int partition, String value) {
         topics.appendRecord(new LogPartition(topic, partition), null, ByteSlice.ofUtf8(value), Map.of());
+    }
+
+    /** Writes the side output that a dataflow commits for a late record. */
+    void commitLateRecord(String table, int partition, long offset, long relativeMillis) {
+        String topic = Namespace.DEFAULT.getLatePartition(table).topic();
+        topics.ensureTopic(topic, 1);
+        String detail =
+                "event time %s is below the watermark".formatted(Instant.EPOCH.plusNanos(toNanos(relativeMillis)));
+        appendValue(
+                topic,
+                0,
+                new Json()
+                        .encodeValue(new SideRecord(partition, offset, "late", detail, null, null, null))
+                        .decodeUtf8());
     }
 
     Result execute(String sql) throws InterruptedException {

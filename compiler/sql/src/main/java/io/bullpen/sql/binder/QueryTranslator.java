@@ -108,6 +108,17 @@ public final class QueryTranslator {
                 .bindExpression(table, columns, value -> Coercions.requireType(value, type, "the expression"));
     }
 
+    /** Translates a condition that is evaluated once, over the {@code columns} of {@code table}. */
+    public static Expression translateCondition(
+            SqlText condition,
+            String table,
+            List<Column> columns,
+            Map<String, Definition> definitions,
+            Instant statementTime) {
+        return new QueryBinder(condition, definitions, statementTime)
+                .bindExpression(table, columns, value -> Coercions.requireBoolean(value, "the condition"));
+    }
+
     /** Translates the expression of a computed column. */
     public static Expression translateColumn(SqlText expression, List<Column> columns) {
         return new QueryBinder(expression).bindExpression("", columns, Coercions::requireStorable);

@@ -12,6 +12,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Bounds how far back in event time the rows lie on which a result depends. */
@@ -48,8 +49,14 @@ public final class RequiredHistory {
                 .reduce(UNBOUNDED, Math::min);
     }
 
+    /** Returns the longest interval that DATE_TRUNC with {@code unit} maps to one value, if it is known. */
+    public static Optional<Duration> findUnitDuration(Expression unit) {
+        return Optional.ofNullable(
+                unit instanceof Literal literal ? DURATIONS_BY_UNIT.get(String.valueOf(literal.text())) : null);
+    }
+
     /** A key may be rare, so only a key such as {@code FLOOR(event_time TO DAY)} bounds a ROWS frame. */
-    private static long boundFrames(LogicalNode node) {
+    public static long boundFrames(LogicalNode node) {
         return switch (node) {
             case LogicalNode.Over over -> {
                 long frameNanos = over.calls().stream()
@@ -80,9 +87,10 @@ public final class RequiredHistory {
         if (!(key instanceof Call(ScalarFunction function, List<Expression> arguments, var _))) {
             return UNBOUNDED;
         }
-        if (function == ScalarFunction.DATE_TRUNC && arguments.getFirst() instanceof Literal unit) {
-            Duration duration = DURATIONS_BY_UNIT.get(String.valueOf(unit.text()));
-            return duration == null ? UNBOUNDED : addBounds(duration.toNanos(), boundSpan(arguments.getLast(), input));
+        if (function == ScalarFunction.DATE_TRUNC) {
+            return findUnitDuration(arguments.getFirst())
+                    .map(unit -> addBounds(unit.toNanos(), boundSpan(arguments.getLast(), input)))
+                    .orElse(UNBOUNDED);
         }
         boolean shifted = (function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
                 && arguments.getLast() instanceof Literal interval

@@ -45,7 +45,7 @@ final class SideOutputs {
     void addLate(SourcePartition partition, RecordCursor record, long timeNanos) {
         context.addToMetric(TaskMetric.LATE_RECORDS, 1);
         LogPartition target = context.host().getNamespace().getLatePartition(input.table());
-        addRecord(target, partition, record, "late", "event time " + formatTime(timeNanos) + " is below the watermark");
+        addRecord(target, partition, record, "late", SideRecord.formatLateDetail(formatTime(timeNanos)));
     }
 
     void addRejected(SourcePartition partition, RecordCursor record, RecordClassifier.Kind kind, String detail) {

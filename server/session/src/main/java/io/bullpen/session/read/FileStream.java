@@ -83,7 +83,7 @@ public final class FileStream {
             Consumer<String> errors) {
         List<PendingRows> inputs = streams.stream().map(FileStream::decodeRows).toList();
         LocalDataflow dataflow = new LocalDataflow(plan, Long.MIN_VALUE, referenceRows);
-        PreviewSteps steps = new PreviewSteps(plan, Long.MIN_VALUE);
+        PreviewSteps steps = new PreviewSteps(plan, Long.MIN_VALUE, Long.MAX_VALUE);
         ResultDecoder decoder = new ResultDecoder(plan.columns(), LocalDataflow.OUTPUT_FORMAT);
         List<List<@Nullable Object>> rows = new ArrayList<>();
         while (true) {
@@ -96,8 +96,8 @@ public final class FileStream {
             if (step.isEmpty()) {
                 return new ResultTable(plan.columns(), rows);
             }
-            inputs.forEach(input -> input.beginStep(step.get()));
-            for (TaskGraph.OutputChunk chunk : dataflow.runStep(step.get(), inputs)) {
+
+            for (TaskGraph.OutputChunk chunk : dataflow.runPendingRows(step.get(), inputs)) {
                 for (ByteReader records = new ByteReader(chunk.records()); records.getRemaining() > 0; ) {
                     ByteSlice value = LocalOutput.readValue(records);
                     if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
@@ -137,7 +137,7 @@ public final class FileStream {
                     classifier.getRowCount(),
                     sequences.toSequence(0, record.getOffset()),
                     record.getValueLength(),
-                    Long.MIN_VALUE);
+                    TimeRange.ALL);
         }
         return rows;
     }

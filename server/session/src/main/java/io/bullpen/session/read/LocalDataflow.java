@@ -1,11 +1,15 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
@@ -15,24 +19,79 @@ import io.bullpen.session.lookup.CatalogLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** One query, planned as for a cluster and run as a single task on the calling thread. */
 public final class LocalDataflow {
     static final DataFormat OUTPUT_FORMAT = DataFormat.AVRO;
 
-    private final TaskGraph graph;
+    private final PhysicalPlan physicalPlan;
+    private final LongFunction<Map<String, ReferenceRows>> referenceVersions;
+
+    /** The times of the changes to reference tables that no step has reached. */
+    private final Queue<Long> changeTimes = new PriorityQueue<>();
+
+    private TaskGraph graph;
 
     /** Creates a dataflow that joins the newest version of each reference table. */
     LocalDataflow(LogicalPlan plan, long startNanos, Catalog catalog) {
-        this(plan, startNanos, computeReferenceRows(catalog, plan));
+        this(plan, startNanos, computeReferenceRows(catalog, plan, Long.MAX_VALUE));
     }
 
     public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
-        StandingQuery query = new StandingQuery(
-                0, "preview", plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), OUTPUT_FORMAT, 1);
-        graph = OperatorGraph.create(
-                Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE), referenceRows, 0, 1);
+        this(plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), _ -> referenceRows, startNanos);
+    }
+
+    private LocalDataflow(
+            LogicalPlan plan,
+            long startNanos,
+            Strategy strategy,
+            LongFunction<Map<String, ReferenceRows>> referenceVersions,
+            long firstRowNanos) {
+        StandingQuery query = new StandingQuery(0, "preview", plan, startNanos, strategy, OUTPUT_FORMAT, 1);
+        this.referenceVersions = referenceVersions;
+        physicalPlan = Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE);
+        graph = OperatorGraph.create(physicalPlan, referenceVersions.apply(firstRowNanos), 0, 1);
+    }
+
+    /**
+     * Creates a dataflow for rows from {@code firstRowNanos} on, each of which joins the reference rows of its own time. Its strategy
+     * is the one that filters keys before it builds their state.
+     */
+    static LocalDataflow createForReplay(LogicalPlan plan, long startNanos, Catalog catalog, long firstRowNanos) {
+        var dataflow = new LocalDataflow(
+                plan,
+                startNanos,
+                Strategy.SINGLE,
+                timeNanos -> computeReferenceRows(catalog, plan, timeNanos),
+                firstRowNanos);
+        plan.listReferenceTables().stream()
+                .flatMap(table -> CatalogLookup.requireReference(catalog, table.name()).changes().stream())
+                .map(ReferenceEntry.Change::timeNanos)
+                .filter(timeNanos -> timeNanos > firstRowNanos)
+                .distinct()
+                .forEach(dataflow.changeTimes::add);
+        return dataflow;
+    }
+
+    /** Runs {@code step} over its part of {@code rows}, with a cut at each change to a reference table. */
+    List<TaskGraph.OutputChunk> runPendingRows(Step step, List<PendingRows> rows) {
+        List<TaskGraph.OutputChunk> chunks = new ArrayList<>();
+        for (Position start = step.start(); step.end().isAbove(start); ) {
+            boolean cut = !changeTimes.isEmpty()
+                    && changeTimes.element() <= step.end().timeNanos();
+            Step part = new Step(start, cut ? Position.atTime(changeTimes.remove()) : step.end(), cut);
+            rows.forEach(pending -> pending.beginStep(part));
+            chunks.addAll(runStep(part, rows));
+            start = part.end();
+            if (cut) {
+                graph = graph.switchPlan(physicalPlan, referenceVersions.apply(start.timeNanos()));
+            }
+        }
+        return chunks;
     }
 
     /** Runs every stage for {@code step}, and returns its results and errors. */
@@ -50,12 +109,12 @@ public final class LocalDataflow {
         return graph.getRetainedBytes();
     }
 
-    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan) {
+    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan, long timeNanos) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (ReferenceTable table : plan.listReferenceTables()) {
             rowsByTable.put(
                     table.name(),
-                    CatalogLookup.requireReference(catalog, table.name()).computeRows(Long.MAX_VALUE));
+                    CatalogLookup.requireReference(catalog, table.name()).computeRows(timeNanos));
         }
         return rowsByTable;
     }

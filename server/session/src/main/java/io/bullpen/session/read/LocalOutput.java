@@ -2,13 +2,17 @@ package io.bullpen.session.read;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.EncodedRecords;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.value.ResultCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,25 @@ final class LocalOutput {
             errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));
         } else {
             chunks.add(records);
+        }
+    }
+
+    /** Orders the rows by their last column, which is a time. They stay encoded, and rows with equal times keep their order. */
+    void sortByTime() {
+        record TimedRecord(long timeNanos, ByteSlice bytes) {}
+        List<TimedRecord> records = new ArrayList<>();
+        for (ByteReader chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+            while (chunk.getRemaining() > 0) {
+                ByteSlice value = readValue(chunk);
+                records.add(new TimedRecord(
+                        (Long) Objects.requireNonNull(decoder.decodeRow(value).getLast()), value));
+            }
+        }
+        if (!records.isEmpty()) {
+            records.sort(Comparator.comparingLong(TimedRecord::timeNanos));
+            ByteWriter sorted = new ByteWriter();
+            records.forEach(record -> EncodedRecords.appendRecord(sorted, null, record.bytes()));
+            chunks.add(new ByteReader(sorted.toSlice()));
         }
     }
 

@@ -35,13 +35,14 @@ final class PendingRows implements TaskGraph.SourceRows {
         return chunks.getLast();
     }
 
-    /** Adds the rows of one record that are not before {@code startNanos}, and returns their highest time. */
-    long addRecord(RowChunk staged, int rowCount, long sequence, int valueLength, long startNanos) {
+    /** Adds the rows of one record that lie in {@code times}, and returns the highest time of all. */
+    long addRecord(RowChunk staged, int rowCount, long sequence, int valueLength, TimeRange times) {
         long maxTimeNanos = Long.MIN_VALUE;
         for (int row = 0; row < rowCount; row++) {
-            RowChunk chunk = openChunk();
-            long timeNanos = chunk.copyRow(staged, row);
-            if (timeNanos >= startNanos) {
+            long timeNanos = staged.getColumns()[table.timeColumnIndex()].getWords()[row];
+            if (times.contains(timeNanos)) {
+                RowChunk chunk = openChunk();
+                chunk.copyRow(staged, row);
                 chunk.acceptRow(timeNanos, sequence + row, Math.max(valueLength / rowCount, Long.BYTES * batch.length));
             }
             maxTimeNanos = Math.max(maxTimeNanos, timeNanos);

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** Finds the offsets from which a stream covers the most recent event times of a query, by doubling the distance from its end. */
 final class PreviewRange {
     /** Several records are probed, because a single one may be late or invalid. */
-    private static final int PROBE_RECORDS = 32;
+    static final int PROBE_RECORDS = 32;
 
     private static final int MIN_PARTITION_RECORDS = 1024;
 
@@ -53,7 +53,7 @@ final class PreviewRange {
     }
 
     PreviewSource openSource(long startNanos) {
-        return new PreviewSource(input, ranges, startNanos);
+        return new PreviewSource(input, ranges, List.of(), TimeRange.startingAt(startNanos));
     }
 
     long countRecords() {
@@ -111,7 +111,7 @@ final class PreviewRange {
             ranges.set(partition, new OffsetRange(start, retained.end()));
             probes.set(partition, new OffsetRange(start, Math.min(start + PROBE_RECORDS, retained.end())));
         }
-        try (PreviewSource source = new PreviewSource(input, probes, Long.MAX_VALUE)) {
+        try (PreviewSource source = new PreviewSource(input, probes, List.of(), TimeRange.startingAt(Long.MAX_VALUE))) {
             while (!source.isFinished()) {
                 source.fetchRows();
             }

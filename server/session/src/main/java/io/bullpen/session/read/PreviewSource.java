@@ -1,6 +1,9 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.Vector;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.PartitionWatermark;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.dataflow.source.RowChunk;
@@ -9,8 +12,10 @@ import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.confluent.RegistryClient;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.session.value.ValueText;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.stream.IntStream;
 
 /** Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. */
@@ -26,14 +31,20 @@ final class PreviewSource implements AutoCloseable {
     private final PendingRows rows;
     private final RowChunk stagedChunk;
     private final SequenceLayout sequences;
-    private final long startNanos;
+    private final List<OffsetRange> ranges;
+    private final TimeRange times;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
     private int emptyFetchCount;
 
-    /** Creates a source that omits the rows before {@code startNanos}. */
-    PreviewSource(PreviewInput input, List<OffsetRange> ranges, long startNanos) {
-        this.startNanos = startNanos;
+    /**
+     * Creates a source of the rows in {@code times}. If those have an end, it reads until the watermark has passed it.
+     *
+     * @param startPoints the watermarks that are known at the start of the {@code ranges}
+     */
+    PreviewSource(PreviewInput input, List<OffsetRange> ranges, List<SourcePoint> startPoints, TimeRange times) {
+        this.ranges = ranges;
+        this.times = times;
         classifier = new RecordClassifier(
                 input.catalog().getStream(input.table().name()).withTable(input.table()));
         this.input = input;
@@ -41,10 +52,11 @@ final class PreviewSource implements AutoCloseable {
         stagedChunk = new RowChunk(input.table());
         sequences = SequenceLayout.of(input.table());
         watermarks = new PartitionWatermark[ranges.size()];
-        Arrays.setAll(watermarks, input::createWatermark);
+        Arrays.setAll(watermarks, partition -> input.createWatermark(SourcePoint.selectPoint(startPoints, partition)));
         maxTimes = new long[ranges.size()];
         Arrays.fill(maxTimes, Long.MIN_VALUE);
         reader = new TopicReader(input.topic(), ranges);
+        skipFinalPartitions();
     }
 
     PendingRows getRows() {
@@ -75,7 +87,52 @@ final class PreviewSource implements AutoCloseable {
                 ? 0
                 : emptyFetchCount + 1;
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
-            addRecord(reader.getPartition(), record);
+            int partition = reader.getPartition();
+            if (watermarks[partition].applyRecord(classifyRecord(partition, record), record, classifier)
+                    == RecordClassifier.Kind.ROW) {
+                addRows(partition, record);
+            }
+        }
+        skipFinalPartitions();
+    }
+
+    /** Fails if a partition has no further record, and could still accept one before the end of the times. */
+    void requireFinalRows() {
+        for (int partition = 0; times.hasEnd() && partition < watermarks.length; partition++) {
+            long watermarkNanos = watermarks[partition].getNanos();
+            if (watermarkNanos <= times.lastNanos()
+                    && (reader.isFinished(partition) || emptyFetchCount == MAX_EMPTY_FETCHES)) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the result is not final: it depends on \"%s\" up to %s, and partition %d has %s; wait, or end the range earlier"
+                                .formatted(
+                                        input.table().name(),
+                                        ValueText.formatTimestamp(times.lastNanos()),
+                                        partition,
+                                        watermarkNanos == Long.MIN_VALUE
+                                                ? "no watermark"
+                                                : "the watermark " + ValueText.formatTimestamp(watermarkNanos)));
+            }
+        }
+    }
+
+    /** Adds the rows of the records with the {@link Position#toSequence sequences} in {@code lateRecords}. */
+    void acceptLateRecords(NavigableSet<Long> lateRecords, int maxMebibytes) throws InterruptedException {
+        if (lateRecords.isEmpty()) {
+            return;
+        }
+        try (TopicReader lateReader = new TopicReader(input.topic(), ranges)) {
+            while (seekRecords(lateReader, lateRecords)) {
+                lateReader.fetchRecords(_ -> true);
+                for (RecordCursor record = lateReader.readRecord(); record != null; record = lateReader.readRecord()) {
+                    int partition = lateReader.getPartition();
+                    if (lateRecords.contains(Position.toSequence(partition, record.getOffset()))
+                            && classifyRecord(partition, record) == RecordClassifier.Kind.ROW) {
+                        addRows(partition, record);
+                    }
+                }
+                QueryPreview.checkMemory(rows.getByteCount(), maxMebibytes);
+            }
         }
     }
 
@@ -84,10 +141,35 @@ final class PreviewSource implements AutoCloseable {
         reader.close();
     }
 
-    private void addRecord(int partition, RecordCursor record) throws InterruptedException {
-        Vector[] columns = stagedChunk.beginStaging(rows.openChunk());
-        RecordClassifier.Kind kind = watermarks[partition].applyRecord(
-                classifier.classifyRecord(partition, record, columns, 0), record, classifier);
+    /** Moves each partition to its next of {@code sequences}. Returns false if none has one. */
+    private static boolean seekRecords(TopicReader reader, NavigableSet<Long> sequences) {
+        for (int partition = 0; partition < reader.getNextOffsets().length; partition++) {
+            if (!reader.isFinished(partition)) {
+                Long next = sequences.ceiling(Position.toSequence(partition, reader.getNextOffsets()[partition]));
+                reader.seekPartition(
+                        partition,
+                        next != null && Position.getPartition(next) == partition
+                                ? Position.getOffset(next)
+                                : Long.MAX_VALUE);
+            }
+        }
+        return !reader.isFinished();
+    }
+
+    private void skipFinalPartitions() {
+        for (int partition = 0; partition < watermarks.length; partition++) {
+            long endOffset = ranges.get(partition).end();
+            watermarks[partition].applyAdvances(Math.min(reader.getNextOffsets()[partition], endOffset));
+            if (watermarks[partition].getNanos() > times.lastNanos()) {
+                reader.seekPartition(partition, endOffset);
+            }
+        }
+    }
+
+    /** The staged chunk has dictionaries of its own, so the strings of omitted records are not retained. */
+    private RecordClassifier.Kind classifyRecord(int partition, RecordCursor record) throws InterruptedException {
+        RecordClassifier.Kind kind =
+                classifier.classifyRecord(partition, record, stagedChunk.beginStaging(stagedChunk), 0);
         if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
             RegistryClient registry = new RegistryClient(
                     input.topic().log().getRegistryTransport(),
@@ -96,17 +178,18 @@ final class PreviewSource implements AutoCloseable {
             SchemaHistory found = Topic.awaitResponse(
                     registry.resolveSchemas(List.of(RecordClassifier.readSchemaId(record)), partition, Long.MAX_VALUE));
             classifier.setHistory(classifier.getHistory().plus(found));
-            addRecord(partition, record);
-            return;
+            return classifyRecord(partition, record);
         }
-        if (kind == RecordClassifier.Kind.ROW) {
-            long timeNanos = rows.addRecord(
-                    stagedChunk,
-                    classifier.getRowCount(),
-                    sequences.toSequence(partition, record.getOffset()),
-                    record.getValueLength(),
-                    startNanos);
-            maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
-        }
+        return kind;
+    }
+
+    private void addRows(int partition, RecordCursor record) {
+        long timeNanos = rows.addRecord(
+                stagedChunk,
+                classifier.getRowCount(),
+                sequences.toSequence(partition, record.getOffset()),
+                record.getValueLength(),
+                times);
+        maxTimes[partition] = Math.max(maxTimes[partition], timeNanos);
     }
 }

@@ -15,14 +15,16 @@ final class PreviewSteps {
     private static final long MAX_SPAN_NANOS = Long.MAX_VALUE / 4;
 
     private final long startNanos;
+    private final long endNanos;
     private final long windowSpanNanos;
     private final long maxStepNanos;
     private long timeNanos = Long.MIN_VALUE;
     /** The time by which every window of the rows so far has ended. */
     private long drainedNanos = Long.MIN_VALUE;
 
-    PreviewSteps(LogicalPlan plan, long startNanos) {
+    PreviewSteps(LogicalPlan plan, long startNanos, long endNanos) {
         this.startNanos = startNanos;
+        this.endNanos = endNanos;
         windowSpanNanos = computeSpanNanos(plan);
         maxStepNanos = plan.getTimeRequirements().windows().stream()
                 .mapToLong(Window::slideNanos)
@@ -49,7 +51,7 @@ final class PreviewSteps {
      */
     Optional<Step> takeStep(long nextRowNanos, long watermarkNanos) {
         long firstNanos = timeNanos < drainedNanos ? timeNanos : nextRowNanos;
-        if (firstNanos >= watermarkNanos) {
+        if (firstNanos >= Math.min(watermarkNanos, endNanos)) {
             return Optional.empty();
         }
         Position start = Position.atTime(Math.max(timeNanos, startNanos));

@@ -14,11 +14,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of a streaming query over the recent records of its streams. It runs a step only when the client needs
+ * The results of a streaming query over recent records, or those of a {@link Replay}. It runs a step only when the client needs
  * more rows, and retains only operator state, the rows above the watermark and the output of one step.
  */
 public final class QueryPreview implements ResultCursor<List<@Nullable Object>> {
@@ -31,6 +32,9 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     private final PreviewSteps steps;
     private final Consumer<String> notices;
     private final LocalOutput output;
+    private final int maxMebibytes;
+    private final boolean sortsByTime;
+    private final LongSupplier fetchPausesMillis;
     private boolean errorReported;
 
     /** Locates at most {@code maxRecordCount} recent records, and sends a notice that describes them. */
@@ -53,15 +57,38 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
                 ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
         notices.accept(describeRanges(plan, ranges, startNanos));
         this.notices = notices;
-        steps = new PreviewSteps(plan, startNanos);
+        steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
         dataflow = new LocalDataflow(plan, startNanos, catalog);
         output = new LocalOutput(plan.columns(), this::reportError);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
+        maxMebibytes = MAX_MEBIBYTES;
+        sortsByTime = false;
+        fetchPausesMillis = () -> 0;
+    }
+
+    /** Creates a cursor that owns {@code sources}, and orders the results of {@code plan} by their last column. */
+    QueryPreview(
+            LogicalPlan plan,
+            List<PreviewSource> sources,
+            LocalDataflow dataflow,
+            PreviewSteps steps,
+            int maxMebibytes,
+            LongSupplier fetchPausesMillis,
+            Consumer<String> notices) {
+        this.sources = sources;
+        this.dataflow = dataflow;
+        this.steps = steps;
+        this.maxMebibytes = maxMebibytes;
+        this.fetchPausesMillis = fetchPausesMillis;
+        this.notices = notices;
+        output = new LocalOutput(plan.columns(), this::reportError);
+        sortsByTime = true;
     }
 
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
         while (output.isEmpty()) {
+            sources.forEach(PreviewSource::requireFinalRows);
             List<PendingRows> rows =
                     sources.stream().map(PreviewSource::getRows).toList();
             Optional<PreviewSource> slowest = sources.stream()
@@ -71,11 +98,14 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
                     rows.stream().mapToLong(PendingRows::getMinTimeNanos).min().orElseThrow(),
                     slowest.map(PreviewSource::computeWatermark).orElse(Long.MAX_VALUE));
             if (step.isPresent()) {
-                rows.forEach(pending -> pending.beginStep(step.get()));
-                dataflow.runStep(step.get(), rows).forEach(output::addChunk);
+                dataflow.runPendingRows(step.get(), rows).forEach(output::addChunk);
+                if (sortsByTime) {
+                    output.sortByTime();
+                }
             } else if (slowest.isEmpty()) {
                 break;
             } else {
+                Thread.sleep(fetchPausesMillis.getAsLong());
                 slowest.get().fetchRows();
             }
             checkLimits();
@@ -99,23 +129,32 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        if (dataflow.getRetainedBytes()
+        checkMemory(
+                dataflow.getRetainedBytes()
                         + sources.stream()
                                 .mapToLong(source -> source.getRows().getByteCount())
-                                .sum()
-                > (long) MAX_MEBIBYTES << 20) {
+                                .sum(),
+                maxMebibytes);
+    }
+
+    static void checkMemory(long byteCount, int maxMebibytes) {
+        if (byteCount > (long) maxMebibytes << 20) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the preview needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
-                            .formatted(MAX_MEBIBYTES));
+                    "the statement needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
+                            .formatted(maxMebibytes));
         }
+    }
+
+    static String formatStart(long startNanos) {
+        return startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos);
     }
 
     private static String describeRanges(LogicalPlan plan, List<PreviewRange> ranges, long startNanos) {
         String description = "the preview reads \"%s\" from %s to its newest record"
                 .formatted(
                         plan.getStreams().stream().map(StreamTable::name).collect(Collectors.joining("\" and \"")),
-                        startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos));
+                        formatStart(startNanos));
         return ranges.stream().allMatch(PreviewRange::isComplete)
                 ? description
                 : "%s; it is limited to %d records and omits windows that begin earlier, so use CREATE QUERY for those"

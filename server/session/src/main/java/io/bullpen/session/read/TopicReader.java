@@ -73,6 +73,11 @@ final class TopicReader implements AutoCloseable {
         return null;
     }
 
+    /** Continues {@code partition} at {@code offset}, once {@link #readRecord} has returned null. */
+    void seekPartition(int partition, long offset) {
+        offsets[partition] = offset;
+    }
+
     /** Returns the partition of the current record. */
     int getPartition() {
         return responses.element().partition();

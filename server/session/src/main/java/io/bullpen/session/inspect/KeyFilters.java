@@ -1,0 +1,65 @@
+package io.bullpen.session.inspect;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Repeats a filter on keys below the operators that have those keys, so that a replay holds state only for the selected ones. */
+final class KeyFilters {
+    private KeyFilters() {}
+
+    /** Returns the rows of {@code node} that satisfy {@code predicate}. */
+    static LogicalNode applyFilter(LogicalNode node, Expression predicate) {
+        LogicalNode result = node;
+        for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+            if (!Expressions.collectColumns(conjunct).contains(PhysicalOperator.TIME)) {
+                result = filterInputs(result, conjunct);
+            }
+        }
+        return new LogicalNode.Filter(result, predicate);
+    }
+
+    private static LogicalNode filterInputs(LogicalNode node, Expression predicate) {
+        List<LogicalNode> inputs = new ArrayList<>(node.getInputs());
+        Set<ColumnReference> columns = Expressions.collectColumns(predicate);
+        for (int index = 0; index < inputs.size(); index++) {
+            Map<Expression, Expression> sources = mapToInput(node, index, columns);
+            if (sources.keySet().containsAll(columns)) {
+                Expression translated = Expressions.substitute(predicate, sources);
+                LogicalNode input = filterInputs(inputs.get(index), translated);
+                boolean holdsRows = !node.getInputRequirements().isEmpty() && !(node instanceof LogicalNode.GapFill);
+                inputs.set(index, holdsRows ? new LogicalNode.Filter(input, translated) : input);
+            }
+        }
+        return node.withInputs(inputs);
+    }
+
+    /** Maps output columns of {@code node} to expressions that have the same value in every input row that affects a result. */
+    private static Map<Expression, Expression> mapToInput(
+            LogicalNode node, int inputIndex, Set<ColumnReference> columns) {
+        Map<Expression, Expression> sources = new HashMap<>();
+        if (node instanceof LogicalNode.Project project) {
+            project.columns().forEach(column -> sources.put(column.toReference(), column.expression()));
+        } else if (node.getInputRequirements().isEmpty()) {
+            columns.stream()
+                    .filter(column -> !(node instanceof LogicalNode.LookupJoin join
+                            && join.columnNames().contains(column.name())))
+                    .forEach(column -> sources.put(column, column));
+        } else {
+            List<Expression> keys = Probe.listKeys(node);
+            for (int index = 0; index < keys.size(); index++) {
+                sources.put(
+                        keys.get(index),
+                        node.getInputRequirements().get(inputIndex).groupKeys().get(index));
+            }
+        }
+        return sources;
+    }
+}

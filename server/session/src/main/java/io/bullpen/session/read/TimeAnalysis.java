@@ -1,0 +1,233 @@
+package io.bullpen.session.read;
+
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.session.value.RowEvaluator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Derives from the predicates of a plan which event times its results can have, and which source rows they depend on. */
+public final class TimeAnalysis {
+    private TimeAnalysis() {}
+
+    /** Returns true if a predicate in {@code plan} bounds an event time. */
+    public static boolean hasTimeBound(LogicalPlan plan) {
+        return plan.listNodes(LogicalNode.Filter.class).stream()
+                .anyMatch(filter -> !boundOutputTimes(filter).equals(TimeRange.ALL));
+    }
+
+    /** Bounds the event times of the rows that {@code node} produces from any input. */
+    public static TimeRange boundOutputTimes(LogicalNode node) {
+        List<TimeRange> inputs = IntStream.range(0, node.getInputs().size())
+                .mapToObj(index -> boundOutputTimes(node.getInputs().get(index)).minus(boundInputShift(node, index)))
+                .toList();
+        return switch (node) {
+            case LogicalNode.Filter filter ->
+                inputs.getFirst().intersect(boundTimes(filter.predicate(), true, filter.input()));
+            case LogicalNode.Union _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
+            case LogicalNode.StreamJoin join when join.outer() -> inputs.getFirst();
+            default -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
+        };
+    }
+
+    /** Returns, by stream name, the times outside of which no source row affects the output of {@code node}. */
+    static Map<String, TimeRange> boundSourceTimes(LogicalNode node) {
+        Map<String, TimeRange> timesByStream = new TreeMap<>();
+        collectSourceTimes(node, TimeRange.ALL, timesByStream);
+        return timesByStream;
+    }
+
+    private static void collectSourceTimes(LogicalNode node, TimeRange required, Map<String, TimeRange> timesByStream) {
+        TimeRange times = required.intersect(boundOutputTimes(node));
+        if (node instanceof LogicalNode.Scan scan) {
+            timesByStream.merge(scan.table().name(), times, TimeRange::span);
+        }
+        for (int index = 0; index < node.getInputs().size(); index++) {
+            collectSourceTimes(node.getInputs().get(index), boundInputTimes(node, index, times), timesByStream);
+        }
+    }
+
+    /** Bounds the times of the rows in one input of {@code node} that affect its results at {@code outputTimes}. */
+    static TimeRange boundInputTimes(LogicalNode node, int inputIndex, TimeRange outputTimes) {
+        TimeRange times = outputTimes.plus(boundInputShift(node, inputIndex));
+        return node instanceof LogicalNode.Over || node instanceof LogicalNode.SessionAggregate
+                ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
+                : times;
+    }
+
+    /** Bounds the time of an input row minus that of its result. Of a frame or a session, only the last row counts. */
+    private static TimeRange boundInputShift(LogicalNode node, int inputIndex) {
+        return switch (node) {
+            case LogicalNode.WindowAggregate aggregate -> boundWindowShift(aggregate.window());
+            case LogicalNode.RowTopN topN -> boundWindowShift(topN.window());
+            case LogicalNode.SessionAggregate _, LogicalNode.GapFill _ ->
+                new TimeRange(-node.getTimeRequirements().idleNanos(), 0);
+            case LogicalNode.StreamJoin join -> {
+                JoinRange range = join.range();
+                long delayNanos = range.getDelayNanos();
+                TimeRange left =
+                        TimeRange.ZERO.minus(new TimeRange(join.outer() || range.asOf() ? delayNanos : 0, delayNanos));
+                yield inputIndex == 0
+                        ? left
+                        : left.plus(new TimeRange(range.lowerNanos(), range.upperNanos()))
+                                .intersect(new TimeRange(Long.MIN_VALUE, 0));
+            }
+            case LogicalNode.Scan _,
+                    LogicalNode.Filter _,
+                    LogicalNode.Project _,
+                    LogicalNode.LookupJoin _,
+                    LogicalNode.Union _,
+                    LogicalNode.Over _,
+                    LogicalNode.WindowTopN _ -> TimeRange.ZERO;
+        };
+    }
+
+    private static TimeRange boundWindowShift(Window window) {
+        return new TimeRange(1 - new WindowGrid(window).computeMaxLengthNanos(), 0);
+    }
+
+    /** Bounds the times of the rows of {@code input} for which {@code predicate} has {@code value}. */
+    private static TimeRange boundTimes(Expression predicate, boolean value, LogicalNode input) {
+        if (!(predicate instanceof Call(ScalarFunction function, List<Expression> operands, var _))) {
+            return TimeRange.ALL;
+        }
+        return switch (function) {
+            case NOT -> boundTimes(operands.getFirst(), !value, input);
+            case AND, OR ->
+                operands.stream()
+                        .map(operand -> boundTimes(operand, value, input))
+                        .reduce(value == (function == ScalarFunction.AND) ? TimeRange::intersect : TimeRange::span)
+                        .orElseThrow();
+            case LESS -> boundComparison(operands, boundDifference(0, !value), input);
+            case LESS_OR_EQUAL -> boundComparison(operands, boundDifference(1, !value), input);
+            case GREATER -> boundComparison(operands, boundDifference(1, value), input);
+            case GREATER_OR_EQUAL -> boundComparison(operands, boundDifference(0, value), input);
+            case EQUAL, IN ->
+                value
+                        ? operands.stream()
+                                .skip(1)
+                                .map(other ->
+                                        boundComparison(List.of(operands.getFirst(), other), TimeRange.ZERO, input))
+                                .reduce(TimeRange.EMPTY, TimeRange::span)
+                        : TimeRange.ALL;
+            default -> TimeRange.ALL;
+        };
+    }
+
+    private static TimeRange boundDifference(long thresholdNanos, boolean reachesThreshold) {
+        return reachesThreshold
+                ? TimeRange.startingAt(thresholdNanos)
+                : new TimeRange(Long.MIN_VALUE, thresholdNanos - 1);
+    }
+
+    /** Bounds the times of the rows of {@code input} in which the first of two {@code operands} minus the second is in {@code difference}. */
+    private static TimeRange boundComparison(List<Expression> operands, TimeRange difference, LogicalNode input) {
+        Expression left = operands.getFirst();
+        Expression right = operands.getLast();
+        if (left.type().kind() != TypeKind.TIMESTAMP) {
+            return TimeRange.ALL;
+        }
+        TimeRange byLeft = boundValue(right).plus(difference).minus(boundOffset(left, input));
+        return byLeft.intersect(boundValue(left).minus(difference).minus(boundOffset(right, input)));
+    }
+
+    private static TimeRange boundValue(Expression expression) {
+        if (!Expressions.collectColumns(expression).isEmpty()) {
+            return TimeRange.ALL;
+        }
+        Object value = RowEvaluator.evaluateRows(RowEvaluator.SINGLE_ROW, List.of(expression))
+                .getFirst()
+                .getFirst();
+        return value instanceof Long nanos ? new TimeRange(nanos, nanos) : TimeRange.EMPTY;
+    }
+
+    /** Bounds the value of the timestamp {@code time} in a row of {@code node}, minus the event time of that row. */
+    private static TimeRange boundOffset(Expression time, LogicalNode node) {
+        if (!(time instanceof Call(ScalarFunction function, List<Expression> operands, SqlType type))) {
+            return time instanceof ColumnReference column ? boundColumnOffset(column, node) : TimeRange.ALL;
+        }
+        return switch (function) {
+            case ADD -> boundOffset(operands.getFirst(), node).plus(boundValue(operands.getLast()));
+            case SUBTRACT -> boundOffset(operands.getFirst(), node).minus(boundValue(operands.getLast()));
+            case CAST -> boundOffset(operands.getFirst(), node).minus(new TimeRange(0, type.getResolutionNanos() - 1));
+            case DATE_TRUNC ->
+                boundOffset(operands.getLast(), node)
+                        .minus(RequiredHistory.findUnitDuration(operands.getFirst())
+                                .map(unit -> new TimeRange(0, unit.toNanos() - 1))
+                                .orElse(TimeRange.ALL));
+            default -> TimeRange.ALL;
+        };
+    }
+
+    private static TimeRange boundColumnOffset(ColumnReference column, LogicalNode node) {
+        if (column.equals(PhysicalOperator.TIME)) {
+            return TimeRange.ZERO;
+        }
+        TimeRange windowEnd = new TimeRange(1, 1);
+        return switch (node) {
+            case LogicalNode.Scan(StreamTable table) ->
+                table.columns().get(table.timeColumnIndex()).name().equals(column.name())
+                        ? TimeRange.ZERO
+                        : TimeRange.ALL;
+            case LogicalNode.Project project -> boundNamedOffset(column, project.columns(), node);
+            case LogicalNode.WindowAggregate aggregate
+            when column.equals(aggregate.windowStart()) -> boundStartOffset(aggregate.window());
+            case LogicalNode.WindowAggregate aggregate ->
+                column.equals(aggregate.windowEnd()) ? windowEnd : boundNamedOffset(column, aggregate.keys(), node);
+            case LogicalNode.SessionAggregate sessions
+            when column.equals(sessions.windowStart()) -> new TimeRange(Long.MIN_VALUE, 0);
+            case LogicalNode.SessionAggregate sessions ->
+                column.equals(sessions.windowEnd()) ? windowEnd : boundNamedOffset(column, sessions.keys(), node);
+            case LogicalNode.RowTopN topN when column.equals(topN.windowStart()) -> boundStartOffset(topN.window());
+            case LogicalNode.RowTopN topN when column.equals(topN.windowEnd()) -> windowEnd;
+            case LogicalNode.GapFill fill
+            when column.equals(fill.getAggregate().windowStart())
+                    || column.equals(fill.getAggregate().windowEnd()) -> boundColumnOffset(column, fill.input());
+            case LogicalNode.Union union ->
+                union.inputs().stream()
+                        .map(input -> boundColumnOffset(column, input))
+                        .reduce(TimeRange.EMPTY, TimeRange::span);
+            // The input of a join that lacks the column does not bound it.
+            default ->
+                IntStream.range(0, node.getInputs().size())
+                        .mapToObj(index -> boundColumnOffset(
+                                        column, node.getInputs().get(index))
+                                .plus(boundInputShift(node, index)))
+                        .filter(offset -> !offset.isEmpty())
+                        .reduce(TimeRange.ALL, TimeRange::intersect);
+        };
+    }
+
+    private static TimeRange boundNamedOffset(
+            ColumnReference column, List<NamedExpression> definitions, LogicalNode node) {
+        return definitions.stream()
+                .filter(definition -> definition.name().equals(column.name()))
+                .map(definition -> boundOffset(
+                                definition.expression(), node.getInputs().getFirst())
+                        .plus(boundInputShift(node, 0)))
+                .findFirst()
+                .orElse(TimeRange.ALL);
+    }
+
+    private static TimeRange boundStartOffset(Window window) {
+        TimeRange shift = boundWindowShift(window);
+        boolean hasConstantSize = window.timeZone() == null && window.kind() != Window.Kind.CUMULATE;
+        return hasConstantSize ? new TimeRange(shift.firstNanos(), shift.firstNanos()) : shift;
+    }
+}
