@@ -92,9 +92,8 @@ final class QueryCreation {
                 context,
                 new Definition.View(
                         statement.name(), existing.owner(), statement.query().text(), plan.columns()));
-        return preparePlanning(
-                        plan,
-                        CatalogLookup.getDataflow(context.catalog(), existing).getGroup())
+        int groupNumber = CatalogLookup.getDataflow(context.catalog(), existing).groupNumber();
+        return preparePlanning(plan, QueryGroup.of(plan, groupNumber))
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
                         .withOutputOf(existing.query())
