@@ -69,6 +69,7 @@ creation has waited for every broker, so 0.1 s of retries suffice. Dropping the 
 the restart too. It was rejected, because a consumer that follows the query to its new topic would miss them.
 
 The coordinator also waited 0.6 s to see whether a worker had died. A failure that names a topic no longer waits.
+Four deletions among 304 queries then stalled the others for a median of 2.0 s and at most 6.2 s, in one run on a shared machine.
 
 ## Resuming a replacement
 

@@ -48,3 +48,7 @@ and a process sends no probes while it sees that quota. Brokers count elapsed ti
 Seed 51804 fell three minutes behind, because all readers of a principal share the quota. Catch-up dataflows and the archive now pause for up to 16 s
 between fetches while it is exceeded, and a partition that is 1 s above the last step is not fetched.
 The fetch quota of that seed then passed in 82 s and 95 s, in two runs without a new generation. A request quota favors few large responses, so it triggers neither rule.
+
+Three more runs had a second query group, which reads the source too, so the quota was 40% of the need. One on an overloaded machine **failed**.
+The others passed in 111 s and 119 s with complete audits. The last released no side outputs under the quota, which gained nothing and was dropped.
+A request quota of 1% passed once, with a stall of 60 s. Another run, on a shared machine, **had not recovered** after four minutes.

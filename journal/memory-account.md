@@ -86,6 +86,7 @@ that leave the old generation full count as exhaustion too.
 
 The survivor of the kill still exhausted its heap, because its steps and read-ahead kept their size while indexes filled the heap.
 They now shrink with the account, and one worker of 160 MiB then finished with all the state and verified output, in one run of 344 s.
+Stress seeds 0 to 11 passed without a worker's exit. In eleven of them, a task stopped at least once, which restarts the unrelated query too.
 
 ## The cost of paging
 
@@ -107,6 +108,9 @@ That was one run on a shared machine. Its checkpoints took 6.4 s on average and 
 
 ## Still open
 
+- Mix 3 on two threads with 1 GiB fails a query. A dump had 733 MB live with about 260 MB reserved. The rest was spread over expression
+  buffers, the key tables of sorters and the reference table.
+- With 3.25 GiB it finishes, but at 31,000 events/s, and its two checkpoints took 34 s on average. That was one run on a shared machine.
 - A pass over the pages of a window delays the queries of its own dataflow.
 - An exchange holds a whole step, so a very large window that feeds another fails its query.
 - 1,024 groups are serialized together. If they share many distinct strings, that block can exceed the reserved peak.
