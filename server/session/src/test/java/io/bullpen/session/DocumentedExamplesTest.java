@@ -2,9 +2,12 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.Column;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.ReferenceExecutor;
+import io.bullpen.reference.execution.EventRow;
 import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -13,23 +16,31 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Executes the examples of the SQL reference with the planner and the operators, and compares them with the reference executor. */
 class DocumentedExamplesTest extends SessionFixture {
+    private final Map<String, List<EventRow>> rowsByStream = new HashMap<>();
+
     @BeforeEach
     void createTables() throws IOException, InterruptedException {
         execute(Files.readString(Path.of("../../workloads/schema.sql")).replace("'avro'", "'json'"));
+        createStream("quotes", "symbol VARCHAR, bid DECIMAL(12, 4), ask DECIMAL(12, 4)", "quote_time");
+        createStream("cancels", "trade_id BIGINT", "cancel_time");
         execute("INSERT INTO symbols VALUES ('S0', 'Energy', 'Oil'), ('S1', 'Financials', 'Index funds')");
     }
 
     @Test
     void limitsLengthOfComputedStrings() throws InterruptedException {
-        List<List<Object>> trades = appendTrades(new Random(1));
+        appendTrades(new Random(1));
         String longest = "REPLACE('%1$s', 'a', '%1$s%1$s')".formatted("a".repeat(1024));
         for (String text : List.of(
                 longest + " || SUBSTRING(venue, 1, trade_id)",
@@ -37,14 +48,14 @@ class DocumentedExamplesTest extends SessionFixture {
             String query = "SELECT CHAR_LENGTH(" + text + ") FROM trades WHERE trade_id < 2";
             assertThat(queryRows(query + " LIMIT 5"))
                     .containsExactly("2097152")
-                    .isEqualTo(computeExpectedRows(SqlText.of(query), trades));
+                    .isEqualTo(computeExpectedRows(SqlText.of(query)));
             assertThat(notices.getLast()).contains("overflow");
         }
     }
 
     @Test
     void computesReferenceResultOfEveryExample() throws IOException, InterruptedException {
-        List<List<Object>> trades = appendTrades(new Random(1));
+        appendTrades(new Random(1));
         List<SqlText> examples = Pattern.compile("(?s)```sql\n(.*?)```")
                 .matcher(Files.readString(Path.of("../../docs/sql.md")))
                 .results()
@@ -56,23 +67,30 @@ class DocumentedExamplesTest extends SessionFixture {
             assertThat(queryRows(example.text() + " LIMIT 1000000"))
                     .as(example.text())
                     .isNotEmpty()
-                    .containsExactlyInAnyOrderElementsOf(computeExpectedRows(example, trades));
+                    .containsExactlyInAnyOrderElementsOf(computeExpectedRows(example));
         }
     }
 
-    private List<String> computeExpectedRows(SqlText query, List<List<Object>> trades) {
+    private List<String> computeExpectedRows(SqlText query) {
         LogicalPlan plan = QueryTranslator.translateQuery(query, CatalogLookup.listTables(control.catalog));
         return ReferenceExecutor.of(plan)
                 .withReference(CatalogLookup.requireReference(control.catalog, "symbols"))
-                .executeValues(trades)
+                .executeRows(rowsByStream)
                 .rows()
                 .stream()
                 .map(row -> formatRow(plan.columns(), row))
                 .toList();
     }
 
-    private List<List<Object>> appendTrades(Random random) {
-        List<List<Object>> trades = new ArrayList<>();
+    private void createStream(String name, String columns, String timeColumn) throws InterruptedException {
+        topics.ensureTopic(name, 2);
+        execute("""
+                CREATE TABLE %1$s (%2$s, %3$s TIMESTAMP(6), WATERMARK FOR %3$s AS %3$s - INTERVAL '0.2' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = '%1$s', 'format' = 'json')
+                """.formatted(name, columns, timeColumn));
+    }
+
+    private void appendTrades(Random random) {
         for (long id = 0; id < 600; id++) {
             String symbol = "S" + random.nextInt(15);
             BigDecimal price = BigDecimal.valueOf(random.nextInt(900_000, 1_100_000), 4);
@@ -80,10 +98,30 @@ class DocumentedExamplesTest extends SessionFixture {
             String venue = random.nextBoolean() ? "XNAS" : "BATS";
             String side = random.nextBoolean() ? "B" : "S";
             long timeNanos = toNanos(id / 2 * 500 - 200_000);
-            trades.add(List.of(id, symbol, price, quantity, venue, side, timeNanos));
-            appendValue("trades", 0, """
-                    {"trade_id":%d,"symbol":"%s","price":%s,"quantity":%d,"venue":"%s","side":"%s","trade_time":%d}""".formatted(id, symbol, price, quantity, venue, side, timeNanos / 1000));
+            appendRow("trades", id, symbol, price, quantity, venue, side, timeNanos);
+            appendRow("quotes", symbol, price.subtract(BigDecimal.ONE), price.add(BigDecimal.TWO), timeNanos);
+            if (id % 10 == 0) {
+                appendRow("cancels", id, timeNanos);
+            }
         }
-        return trades;
+    }
+
+    /** The last of {@code values} is the event time. */
+    private void appendRow(String stream, Object... values) {
+        List<Column> columns =
+                CatalogLookup.requireStream(control.catalog, stream).table().columns();
+        appendValue(
+                stream,
+                0,
+                IntStream.range(0, values.length)
+                        .mapToObj(index -> "\"%s\":\"%s\""
+                                .formatted(
+                                        columns.get(index).name(),
+                                        ValueText.formatValue(
+                                                values[index],
+                                                columns.get(index).type())))
+                        .collect(Collectors.joining(",", "{", "}")));
+        List<EventRow> rows = rowsByStream.computeIfAbsent(stream, _ -> new ArrayList<>());
+        rows.add(EventRow.ofSource((Long) values[values.length - 1], 0, rows.size(), values));
     }
 }

@@ -138,16 +138,18 @@ abstract class SessionFixture {
         return CatalogLookup.getDataflow(control.catalog, getQuery(queryName));
     }
 
-    /** Runs the simulator inside each call, because the session blocks the test's thread. */
+    /** Runs the simulator inside each call, because the session blocks the test's thread. Samplers call from other threads. */
     private <T> T makeSynchronous(Class<T> type, T target) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     logCalls.add(method.getName());
-                    Object result = method.invoke(target, arguments);
-                    if (result instanceof CompletableFuture<?> future) {
-                        simulator.runUntil(future::isDone, 60_000);
+                    synchronized (simulator) {
+                        Object result = method.invoke(target, arguments);
+                        if (result instanceof CompletableFuture<?> future) {
+                            simulator.runUntil(future::isDone, 60_000);
+                        }
+                        return result instanceof LogReader reader ? makeSynchronous(LogReader.class, reader) : result;
                     }
-                    return result instanceof LogReader reader ? makeSynchronous(LogReader.class, reader) : result;
                 }));
     }
 }
