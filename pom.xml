@@ -23,6 +23,7 @@
     <module>connectors/formats</module>
     <module>server/security</module>
     <module>server/cluster</module>
+    <module>server/lifecycle</module>
     <module>server/session</module>
     <module>server/pgwire</module>
     <module>server/console</module>
@@ -150,6 +151,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-lifecycle</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

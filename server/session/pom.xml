@@ -13,15 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-cluster</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-security</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-sql</artifactId>
+      <artifactId>bullpen-lifecycle</artifactId>
     </dependency>
     <dependency>
       <groupId>com.h2database</groupId>

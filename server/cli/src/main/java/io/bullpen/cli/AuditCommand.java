@@ -9,7 +9,7 @@ import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.audit.Auditor;
 import io.bullpen.reference.store.LogRecordStore;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.cli.local.LocalStatus;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.KafkaLogService;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

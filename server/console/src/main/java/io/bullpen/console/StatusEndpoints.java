@@ -2,7 +2,7 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.ResultTable;
 import io.javalin.http.Context;

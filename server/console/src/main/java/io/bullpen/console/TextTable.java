@@ -2,7 +2,7 @@ package io.bullpen.console;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.TypeKind;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

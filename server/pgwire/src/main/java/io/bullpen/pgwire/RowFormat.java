@@ -2,8 +2,8 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
-import io.bullpen.session.value.ValueText;
 import io.bullpen.session.value.WireType;
+import io.bullpen.sql.ValueText;
 import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;

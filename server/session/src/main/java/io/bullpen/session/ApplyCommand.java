@@ -2,10 +2,10 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
+import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.session.project.Change;
 import io.bullpen.session.project.ChangeEffect;
 import io.bullpen.session.project.ProjectDiff;
-import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.Statement;
 import java.util.ArrayList;

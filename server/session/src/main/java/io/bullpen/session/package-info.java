@@ -3,7 +3,7 @@
  * block.
  *
  * <pre>
- * SqlEngine - ClientSession -+- change: catalog transactions - source: the tails of topics
+ * SqlEngine - ClientSession -+- the lifecycle module: catalog transactions
  *                            +- project: SQL files, and their difference from the catalog
  *                            +- rows: COPY, INSERT, UPDATE and DELETE on reference tables
  *                            +- select: SELECT over stored rows - read: result topics and previews

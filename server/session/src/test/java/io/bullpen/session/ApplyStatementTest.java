@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.physical.QueryLimits;
-import io.bullpen.session.lookup.CatalogLookup;
 import io.bullpen.sql.SqlScript;
 import java.time.InstantSource;
 import java.util.List;

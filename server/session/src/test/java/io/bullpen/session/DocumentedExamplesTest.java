@@ -3,13 +3,13 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.reference.execution.EventRow;
-import io.bullpen.session.lookup.CatalogLookup;
-import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
+import io.bullpen.sql.ValueText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -7,6 +7,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.console.ConsoleBackend;
 import io.bullpen.console.ConsoleServer;
 import io.bullpen.environment.ThreadScheduler;
+import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
 import io.bullpen.pgwire.PgServer;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
@@ -49,8 +50,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
         node.checkKafkaAccess(accessCheck);
         NodeEnvironment environment = node.openEnvironment(host, credentials);
         String id = node.resolveId(environment);
-        Coordinator coordinator =
-                new Coordinator(id, host + ":" + sqlPort, environment, new ThreadScheduler("planning"));
+        Coordinator coordinator = new Coordinator(
+                id,
+                host + ":" + sqlPort,
+                environment,
+                new LifecycleSupervisor(environment),
+                new ThreadScheduler("planning"));
         SqlEngine engine = new SqlEngine(
                 coordinator, environment.log(), environment.namespace(), InstantSource.system(), credentials != null);
         Authenticator authenticator = credentials == null

@@ -6,7 +6,7 @@ import io.bullpen.data.Column;
 import io.bullpen.session.rows.CopyFormat;
 import io.bullpen.session.rows.DataFile;
 import io.bullpen.session.value.ResultTable;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package io.bullpen.cli.project;
 
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
@@ -10,7 +11,6 @@ import io.bullpen.plan.table.Table;
 import io.bullpen.session.project.Project;
 import io.bullpen.session.read.FileStream;
 import io.bullpen.session.rows.DataFile;
-import io.bullpen.session.rows.RowEdit;
 import io.bullpen.session.value.ResultTable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -15,10 +15,6 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.cluster.control.SystemTopics;
-import io.bullpen.cluster.lifecycle.DataflowMerger;
-import io.bullpen.cluster.lifecycle.QueryCollector;
-import io.bullpen.cluster.lifecycle.QueryLimiter;
-import io.bullpen.cluster.lifecycle.QuerySwitcher;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.source.ArrivalRecorder;
@@ -59,6 +55,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
+    private final QuerySupervisor supervisor;
     private final Executor planningThread;
     private final Scope scope;
     private final CatalogLog catalogLog;
@@ -74,7 +71,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
      * @param sqlAddress the {@code host:port} to which standbys forward SQL clients while this node leads
      * @param planningThread compares plans and archives records, which on the control thread would delay holds and lease renewals
      */
-    public Coordinator(String id, String sqlAddress, NodeEnvironment environment, Executor planningThread) {
+    public Coordinator(
+            String id,
+            String sqlAddress,
+            NodeEnvironment environment,
+            QuerySupervisor supervisor,
+            Executor planningThread) {
+        this.supervisor = supervisor;
         this.planningThread = planningThread;
         identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress);
         this.environment = environment;
@@ -215,7 +218,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     catalog -> {
                         LOGGER.info(
                                 "Coordinator {} leads from catalog version {}", identity.nodeId(), catalog.version());
-                        Leader elected = new Leader(environment, newTerm, writer, statistics);
+                        Leader elected = new Leader(environment, newTerm, writer, statistics, supervisor);
                         elected.start();
                         leader = elected;
                         startMonitors(newTerm, writer, elected.getSamples());
@@ -237,10 +240,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new ArrivalRecorder(this, environment.log(), newTerm).start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
-        new DataflowMerger(this, environment, latency, newTerm).start();
-        new QueryLimiter(this, environment, newTerm).start();
-        new QuerySwitcher(this, newTerm).start();
-        new QueryCollector(this, newTerm).start();
+        supervisor.startDuties(this, latency, newTerm);
         new CatalogCompactor(this, catalogLog, newTerm).start();
         new StorageCollector(environment, writer, this::getStatus, newTerm).start();
     }

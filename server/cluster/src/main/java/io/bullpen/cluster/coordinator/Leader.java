@@ -9,6 +9,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.cluster.membership.GenerationManager;
 import io.bullpen.cluster.membership.Membership;
+import io.bullpen.cluster.membership.QueryIsolator;
 import io.bullpen.cluster.membership.RecoveryReader;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -38,7 +39,12 @@ final class Leader {
     private long lastTickMillis;
     private volatile ClusterStatus status = new ClusterStatus(List.of());
 
-    Leader(NodeEnvironment environment, Scope term, CatalogWriter writer, StatisticsStore statistics) {
+    Leader(
+            NodeEnvironment environment,
+            Scope term,
+            CatalogWriter writer,
+            StatisticsStore statistics,
+            QueryIsolator isolator) {
 
         this.term = term;
         this.writer = writer;
@@ -47,7 +53,7 @@ final class Leader {
         generations = new GenerationManager(
                 term,
                 membership,
-                new RecoveryReader(environment.log(), environment.namespace()),
+                new RecoveryReader(environment.log(), environment.namespace(), isolator),
                 environment::sendMessage,
                 this::startNextTransaction);
         String address = environment.transport().getAddress();

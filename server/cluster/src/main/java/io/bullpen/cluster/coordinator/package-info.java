@@ -7,7 +7,7 @@
  *                                  +-- Membership        heartbeats and failure reports to usable workers
  *                                  +-- GenerationManager record, fence, read positions, activate
  *                                  +-- HoldProtocol      stops dataflows while a cut is recorded
- *                                  '-- TopicMonitor      added partitions, recreated topics
+ *                                  '-- QuerySupervisor   merges, suspends and removes queries
  * </pre>
  */
 package io.bullpen.cluster.coordinator;

@@ -7,7 +7,6 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.cluster.control.SystemTopics;
-import io.bullpen.cluster.lifecycle.QueryIsolation;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
@@ -19,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Prepares generations from the position topic. */
-public record RecoveryReader(LogService log, Namespace namespace) implements GenerationPreparer {
+public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator isolator)
+        implements GenerationPreparer {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryReader.class);
 
     @Override
@@ -33,8 +33,7 @@ public record RecoveryReader(LogService log, Namespace namespace) implements Gen
                         .thenRun(() -> LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()));
         return fenced.thenCompose(_ -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
-                .thenCompose(recovery -> new QueryIsolation(log, namespace)
-                        .prepareChanges(catalog, dataflow.id(), recovery, failures)
+                .thenCompose(recovery -> isolator.prepareIsolation(catalog, dataflow.id(), recovery, failures)
                         .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }

@@ -9,7 +9,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.value.ResultCursor;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

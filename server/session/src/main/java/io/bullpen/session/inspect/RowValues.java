@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.TypeKind;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

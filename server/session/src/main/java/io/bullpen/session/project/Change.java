@@ -1,7 +1,7 @@
 package io.bullpen.session.project;
 
 import io.bullpen.data.QueryException;
-import io.bullpen.session.rows.RowEdit;
+import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.sql.Statement;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

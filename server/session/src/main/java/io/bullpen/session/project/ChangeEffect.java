@@ -3,11 +3,11 @@ package io.bullpen.session.project;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StateTransfer;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
-import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.ValueText;
 import java.util.List;
 import java.util.Locale;
 

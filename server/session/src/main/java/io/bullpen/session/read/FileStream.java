@@ -23,7 +23,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.rows.DataFile;
 import io.bullpen.session.value.ResultTable;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

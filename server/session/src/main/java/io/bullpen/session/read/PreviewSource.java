@@ -12,7 +12,7 @@ import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.confluent.RegistryClient;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SequenceLayout;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;

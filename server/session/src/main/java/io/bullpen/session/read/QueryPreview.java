@@ -8,7 +8,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.value.ResultCursor;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

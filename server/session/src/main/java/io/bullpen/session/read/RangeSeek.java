@@ -6,7 +6,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.bullpen.session.rows;
 
 import io.bullpen.data.Column;
-import io.bullpen.session.value.ValueText;
 import io.bullpen.sql.CopyOptions;
+import io.bullpen.sql.ValueText;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;

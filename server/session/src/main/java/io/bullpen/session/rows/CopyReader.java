@@ -2,6 +2,9 @@ package io.bullpen.session.rows;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.lookup.ColumnLists;
+import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.sql.Statement;
 import java.util.List;
 import java.util.function.Consumer;

@@ -3,6 +3,8 @@ package io.bullpen.session.rows;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.table.ReferenceTable;
 import java.util.ArrayList;
 import java.util.HashSet;

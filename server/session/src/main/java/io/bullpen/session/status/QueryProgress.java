@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.lifecycle.query.FirstWindow;
 import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import io.bullpen.statistics.ColumnSummary;
 import io.bullpen.statistics.StreamSample;
 import java.util.List;

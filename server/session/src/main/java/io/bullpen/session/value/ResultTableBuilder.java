@@ -2,6 +2,7 @@ package io.bullpen.session.value;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

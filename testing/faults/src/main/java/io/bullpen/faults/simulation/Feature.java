@@ -7,7 +7,7 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.stream.Stream;
 

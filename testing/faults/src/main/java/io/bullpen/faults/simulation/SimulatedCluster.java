@@ -7,9 +7,10 @@ import io.bullpen.cluster.worker.Worker;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.protocol.TaskSettings;
-import io.bullpen.session.change.CatalogEditor;
-import io.bullpen.session.change.SessionUser;
-import io.bullpen.session.lookup.GroupChooser;
+import io.bullpen.lifecycle.CatalogEditor;
+import io.bullpen.lifecycle.lookup.GroupChooser;
+import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
+import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedNetwork;
 import io.bullpen.simulation.SimulatedProcess;
@@ -72,8 +73,12 @@ public final class SimulatedCluster {
 
     public void startCoordinator(String name) {
         NodeEnvironment environment = replaceProcess(name);
-        Coordinator coordinator =
-                new Coordinator(name, name, environment, getProcess(name).createThread());
+        Coordinator coordinator = new Coordinator(
+                name,
+                name,
+                environment,
+                new LifecycleSupervisor(environment),
+                getProcess(name).createThread());
         InstantSource clock = () -> Instant.ofEpochMilli(simulator.getEpochMillis());
         CatalogEditor editor = new CatalogEditor(
                 coordinator,

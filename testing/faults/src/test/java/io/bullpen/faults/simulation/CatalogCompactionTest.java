@@ -12,7 +12,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.session.rows.RowEdit;
+import io.bullpen.lifecycle.schema.RowEdit;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

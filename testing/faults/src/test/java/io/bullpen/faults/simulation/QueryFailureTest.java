@@ -11,7 +11,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
-import io.bullpen.session.value.ValueText;
+import io.bullpen.sql.ValueText;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,7 +3,7 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.session.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import org.junit.jupiter.api.Test;
 
 class TableOptionsTest extends ClusterFixture {

@@ -1,0 +1,150 @@
+package io.bullpen.sql;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between boxed values and the text forms that PostgreSQL clients use. */
+public final class ValueText {
+    private static final long NANOS_PER_SECOND = 1_000_000_000L;
+    private static final int NANOSECOND_DIGITS = 9;
+    /** Bounds the cost of parsing and rescaling a number such as {@code 1e999999999}. */
+    private static final int MAX_NUMBER_DIGITS = 1_000;
+
+    private static final DateTimeFormatter TIMESTAMP_OUTPUT = new DateTimeFormatterBuilder()
+            .appendPattern("uuuu-MM-dd HH:mm:ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, NANOSECOND_DIGITS, true)
+            .toFormatter(Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter TIMESTAMP_INPUT = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendPattern("[[ ]['T']")
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendPattern("[ ][XXXXX][X]]")
+            .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+            .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
+    private ValueText() {}
+
+    public static String formatValue(Object value, SqlType type) {
+        return switch (value) {
+            case Boolean flag -> flag ? "t" : "f";
+            case BigDecimal decimal -> decimal.toPlainString();
+            case Long nanos
+            when type.isDate() ->
+                LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
+            case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
+            case List<?> elements ->
+                elements.stream().map(ValueText::quoteElement).collect(Collectors.joining(",", "{", "}"));
+            default -> value.toString();
+        };
+    }
+
+    private static String quoteElement(@Nullable Object element) {
+        return element == null
+                ? "NULL"
+                : '"' + element.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    }
+
+    public static String formatTimestamp(long epochNanos) {
+        return TIMESTAMP_OUTPUT.format(Instant.EPOCH.plusNanos(epochNanos));
+    }
+
+    /** Returns the boxed value of {@code text}. Excess fractional digits round half up in a DECIMAL. */
+    public static Object parseValue(String text, SqlType type) {
+        try {
+            return switch (type.kind()) {
+                case VARCHAR -> text;
+                case BOOLEAN -> parseBoolean(text);
+                case INT -> (long) parseNumber(text).intValueExact();
+                case BIGINT, INTERVAL -> parseNumber(text).longValueExact();
+                case DOUBLE -> toFiniteDouble(parseNumber(text));
+                case DECIMAL -> rescaleDecimal(parseNumber(text), type);
+                case TIMESTAMP -> truncateTimestamp(parseTimestamp(text), type);
+            };
+        } catch (ArithmeticException _) {
+            throw new QueryException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value \"%s\" does not fit type %s".formatted(text, type));
+        }
+    }
+
+    public static BigDecimal parseNumber(String text) {
+        try {
+            BigDecimal number = text.length() > MAX_NUMBER_DIGITS ? null : new BigDecimal(text.strip());
+            if (number == null || Math.abs((long) number.scale()) > MAX_NUMBER_DIGITS) {
+                throw new QueryException(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "number \"%.40s\" has more than %d digits".formatted(text, MAX_NUMBER_DIGITS));
+            }
+            return number;
+        } catch (NumberFormatException _) {
+            throw new QueryException(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "invalid number \"%s\"; write it like -1234.5, without separators or units".formatted(text));
+        }
+    }
+
+    /** Returns the epoch nanoseconds of a SQL or ISO-8601 timestamp, which is in UTC unless it has an offset. */
+    public static long parseTimestamp(String text) {
+        try {
+            OffsetDateTime time = OffsetDateTime.parse(text.strip(), TIMESTAMP_INPUT);
+            return Math.addExact(Math.multiplyExact(time.toEpochSecond(), NANOS_PER_SECOND), time.getNano());
+        } catch (DateTimeException | ArithmeticException _) {
+            throw new QueryException(
+                    SqlState.INVALID_DATETIME_FORMAT,
+                    "invalid timestamp \"%s\"; write it like 2027-01-08 21:00:00, with a year from 1678 to 2261"
+                            .formatted(text));
+        }
+    }
+
+    /** Rounds {@code epochNanos} down to a value of {@code type}. */
+    public static long truncateTimestamp(long epochNanos, SqlType type) {
+        return epochNanos - Math.floorMod(epochNanos, type.getResolutionNanos());
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (text.strip().toLowerCase(Locale.ROOT)) {
+            case "t", "true", "y", "yes", "on", "1" -> true;
+            case "f", "false", "n", "no", "off", "0" -> false;
+            default ->
+                throw new QueryException(
+                        SqlState.INVALID_TEXT_REPRESENTATION,
+                        "invalid BOOLEAN \"%s\"; write true or false".formatted(text));
+        };
+    }
+
+    private static double toFiniteDouble(BigDecimal number) {
+        double value = number.doubleValue();
+        if (Double.isInfinite(value)) {
+            throw new ArithmeticException("overflow");
+        }
+        return value;
+    }
+
+    private static BigDecimal rescaleDecimal(BigDecimal number, SqlType type) {
+        BigDecimal value = number.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (value.precision() > type.precision()) {
+            throw new ArithmeticException("overflow");
+        }
+        return value;
+    }
+}

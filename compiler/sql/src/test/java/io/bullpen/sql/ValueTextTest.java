@@ -1,0 +1,42 @@
+package io.bullpen.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValueTextTest {
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-08, 2027-01-08 00:00:00",
+        "2027-01-08 21:05, 2027-01-08 21:05:00",
+        "2027-01-08T21:00:00.123456789Z, 2027-01-08 21:00:00.123456",
+        "2027-01-08 21:00:00+02, 2027-01-08 19:00:00",
+        "1969-12-31 23:59:59.9999999 +05:30, 1969-12-31 18:29:59.999999"
+    })
+    void parsesTimestampsToUtc(String text, String expected) {
+        SqlType type = SqlType.ofTimestamp(6);
+        assertThat(ValueText.formatValue(ValueText.parseValue(text, type), type))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"01/02/2027", "2027-02-30", "9999-01-01"})
+    void refusesAmbiguousAndInvalidTimestamps(String text) {
+        assertThatThrownBy(() -> ValueText.parseTimestamp(text))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining(text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,5", "99.995", "1e999999999", "NaN"})
+    void refusesInvalidDecimals(String text) {
+        assertThatThrownBy(() -> ValueText.parseValue(text, SqlType.ofDecimal(4, 2)))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining(text);
+    }
+}

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.bullpen</groupId>
+    <artifactId>bullpen</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>bullpen-lifecycle</artifactId>
+  <description>Changes of queries and tables, as catalog transactions</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-security</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-sql</artifactId>
+    </dependency>
+  </dependencies>
+</project>

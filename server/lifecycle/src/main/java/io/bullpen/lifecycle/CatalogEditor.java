@@ -1,0 +1,250 @@
+package io.bullpen.lifecycle;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.lifecycle.lookup.GroupChooser;
+import io.bullpen.lifecycle.query.GapResumption;
+import io.bullpen.lifecycle.query.OutputTopics;
+import io.bullpen.lifecycle.query.QueryCreation;
+import io.bullpen.lifecycle.query.QueryRemoval;
+import io.bullpen.lifecycle.query.QueryResumption;
+import io.bullpen.lifecycle.schema.ColumnChanges;
+import io.bullpen.lifecycle.schema.DefinitionChanges;
+import io.bullpen.lifecycle.schema.ReferenceChanges;
+import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.schema.TableChanges;
+import io.bullpen.lifecycle.schema.TableVersion;
+import io.bullpen.lifecycle.schema.UserChanges;
+import io.bullpen.lifecycle.schema.WatermarkChanges;
+import io.bullpen.lifecycle.source.StreamSampler;
+import io.bullpen.lifecycle.source.StreamTail;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.sql.Statement;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Executes the statements that change the catalog. Any thread may call it, and {@code notices} may be called on any
+ * thread. A statement has several steps, such as creating a topic and then recording its query, so statements run one
+ * at a time in the order of the calls.
+ */
+public final class CatalogEditor {
+    private final ClusterControl control;
+    private final LogService log;
+    private final Namespace namespace;
+    private final InstantSource clock;
+    private final Executor executor;
+    private final GroupChooser groups;
+    private final StreamSampler sampler;
+    private final Map<String, CachedTail> tailsByTable;
+    private final AtomicReference<CompletableFuture<?>> lastStatement;
+    private final Set<String> exemptDependents;
+
+    private record CachedTail(StreamTable table, String topicId, StreamTail tail) {}
+
+    /** Creates an editor that translates queries, parses rows and decodes records on {@code executor}. */
+    public CatalogEditor(
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            Executor executor,
+            GroupChooser groups) {
+        this.control = control;
+        this.log = log;
+        this.namespace = namespace;
+        this.clock = clock;
+        this.executor = executor;
+        this.groups = groups;
+        sampler = new StreamSampler(control.getStatistics(), log, clock, executor);
+        tailsByTable = new HashMap<>();
+        lastStatement = new AtomicReference<>(CompletableFuture.allOf());
+        exemptDependents = Set.of();
+    }
+
+    private CatalogEditor(CatalogEditor base, Set<String> exemptDependents) {
+        control = base.control;
+        log = base.log;
+        namespace = base.namespace;
+        clock = base.clock;
+        executor = base.executor;
+        groups = base.groups;
+        sampler = base.sampler;
+        tailsByTable = base.tailsByTable;
+        lastStatement = base.lastStatement;
+        this.exemptDependents = exemptDependents;
+    }
+
+    /** Returns an editor with the same queue, whose statements may invalidate {@code names}. The caller then replaces or drops those. */
+    public CatalogEditor withExemptDependents(Set<String> names) {
+        return new CatalogEditor(this, names);
+    }
+
+    /** Returns an editor that reads the same topics, but changes only a copy of the catalog. */
+    public CatalogEditor createDryRun() {
+        return new CatalogEditor(new DryRunControl(control), new DryRunLog(log), namespace, clock, executor, groups);
+    }
+
+    public ClusterControl getControl() {
+        return control;
+    }
+
+    public StreamSampler getSampler() {
+        return sampler;
+    }
+
+    public CompletableFuture<Catalog> createTable(
+            Statement.CreateTable statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> new TableChanges(context).createTable(statement));
+    }
+
+    public CompletableFuture<Catalog> dropTable(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> {
+            tailsByTable.remove(statement.name());
+            return new TableChanges(context).dropTable(statement);
+        });
+    }
+
+    /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
+    public CompletableFuture<Integer> createQueries(
+            List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
+        CompletableFuture<Integer> creation = enqueueStatement(user, notices, context -> {
+            if (statements.getFirst().orReplace()) {
+                user.checkOwner(context.catalog(), statements.getFirst().name());
+            }
+            return new QueryCreation(context, user, sampler, this::getTail, groups).createQueries(statements);
+        });
+        control.deferNewDataflows(creation);
+        return creation;
+    }
+
+    public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> {
+            user.checkDrop(context.catalog(), statement);
+            return QueryRemoval.dropQuery(context, statement);
+        });
+    }
+
+    public CompletableFuture<Catalog> resumeQuery(
+            Statement.ResumeQuery statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> {
+            user.checkOwner(context.catalog(), statement.name());
+            return QueryResumption.resumeQuery(context, statement, this::getTail);
+        });
+    }
+
+    public CompletableFuture<Catalog> createDefinition(
+            Statement.CreateDefinition statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                user, notices, context -> new DefinitionChanges(context, user).createDefinition(statement));
+    }
+
+    public CompletableFuture<Catalog> dropDefinition(
+            Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                user, notices, context -> new DefinitionChanges(context, user).dropDefinition(statement));
+    }
+
+    public CompletableFuture<Catalog> createUser(
+            Statement.CreateUser statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).createUser(statement));
+    }
+
+    public CompletableFuture<Catalog> alterUser(
+            Statement.AlterUser statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).alterUser(statement));
+    }
+
+    public CompletableFuture<Catalog> dropUser(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> new UserChanges(context, user).dropUser(statement));
+    }
+
+    /** Performs the {@code PURGE} of {@code statement}, once its object has left the catalog. */
+    public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user) {
+        return enqueueStatement(user, _ -> {}, context -> OutputTopics.purgeTopics(context, statement));
+    }
+
+    public CompletableFuture<Catalog> addColumn(
+            Statement.AddColumn statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> ColumnChanges.addColumn(context, statement));
+    }
+
+    public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement, SessionUser user) {
+        return enqueueStatement(user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
+    }
+
+    public CompletableFuture<Catalog> advanceWatermark(
+            Statement.AdvanceWatermark statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
+    }
+
+    public CompletableFuture<Catalog> resumeAfterGap(
+            Statement.ResumeAfterGap statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                user, notices, context -> new GapResumption(context, statement.table()).resumeQueries());
+    }
+
+    /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
+    public CompletableFuture<RowEdit> editRows(
+            String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(user, notices, context -> ReferenceChanges.editRows(context, table, editor));
+    }
+
+    private <T> CompletableFuture<T> enqueueStatement(
+            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        return lastStatement
+                .getAndSet(finished)
+                .thenComposeAsync(_ -> runStatement(user, notices, statement), executor)
+                .whenComplete((_, _) -> finished.complete(null))
+                .copy();
+    }
+
+    /** Each repetition follows a merge, a suspension or the start of a side-output pass, all of which are rare. */
+    private <T> CompletableFuture<T> runStatement(
+            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        return statement
+                .apply(new ChangeContext(
+                        control,
+                        log,
+                        namespace,
+                        clock,
+                        executor,
+                        control.getCatalog(),
+                        notices,
+                        user.name(),
+                        exemptDependents,
+                        List.of()))
+                .exceptionallyComposeAsync(
+                        failure -> Scope.unwrapFailure(failure) instanceof CatalogChangedException
+                                ? runStatement(user, notices, statement)
+                                : CompletableFuture.failedFuture(failure),
+                        executor);
+    }
+
+    private StreamTail getTail(StreamEntry stream) {
+        CachedTail cached = tailsByTable.get(stream.table().name());
+        if (cached == null
+                || !cached.table().equals(stream.table())
+                || !cached.topicId().equals(stream.topicId())) {
+            cached = new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor, stream.table()));
+            tailsByTable.put(stream.table().name(), cached);
+        }
+        return cached.tail();
+    }
+}

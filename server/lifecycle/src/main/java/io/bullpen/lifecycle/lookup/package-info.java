@@ -1,0 +1,2 @@
+/** Name resolution against the catalog. */
+package io.bullpen.lifecycle.lookup;

@@ -1,0 +1,109 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.cluster.control.SystemTopics;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.sql.QueryOptions;
+import io.bullpen.sql.ValueText;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Completes the output of a failed query before its definition ends. The failure has stopped each result partition at
+ * another time, so one more version of that definition writes all of them up to the latest.
+ *
+ * @param current the newest definition of the query
+ */
+record FailedOutput(ChangeContext context, QueryEntry current) {
+    private static final String GAP_REMEDY =
+            "continue after a gap with 'state' = 'empty' in a replacement, or 'start' = 'latest' in RESUME";
+
+    /** What a statement puts after the output. */
+    enum Successor {
+        /** The current definition with its state, which writes the missing rows of that definition itself. */
+        SAME_DEFINITION,
+        OTHER_DEFINITION,
+        /** Nothing, or a version with empty state. Only this can follow an output that remains partial. */
+        GAP
+    }
+
+    /** Runs {@code statement} once no rows are left to be scheduled. After adding a version, it restarts the statement. */
+    CompletableFuture<Catalog> completeBefore(Successor successor, Supplier<CompletableFuture<Catalog>> statement) {
+        QueryEntry writer = QueryLineage.of(context.catalog(), current).getLastWriter();
+        long endNanos = context.catalog().findEarliestEndNanos(current.topic());
+        if (writer.endNanos() >= endNanos) {
+            return statement.get();
+        }
+        QueryFailure failure = context.catalog().findFailure(current.topic()).orElseThrow();
+        // A replacement can have taken effect in some partitions, so that two definitions have rows to write.
+        boolean replaced = writer.endNanos() >= failure.plannedEndNanos();
+        QueryEntry definition = replaced ? current : writer;
+        if (successor == Successor.SAME_DEFINITION && definition.equals(current)) {
+            return statement.get();
+        }
+        return CompletableFuture.allOf()
+                .thenCompose(_ -> {
+                    if (isFailedCompletion(failure)) {
+                        throw new QueryException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "query \"%s\" cannot write its last results, because %s; correct that and resume it first, or %s"
+                                        .formatted(current.query().name(), failure.reason(), GAP_REMEDY));
+                    }
+                    return addVersion(
+                            definition,
+                            replaced ? endNanos : Math.min(endNanos, failure.plannedEndNanos()),
+                            successor != Successor.GAP);
+                })
+                .<Catalog>thenApply(_ -> {
+                    throw new CatalogChangedException();
+                })
+                .exceptionallyComposeAsync(
+                        problem -> {
+                            if (successor != Successor.GAP || !isPermanent(problem)) {
+                                return CompletableFuture.failedFuture(problem);
+                            }
+                            context.notices()
+                                    .accept(
+                                            "the results of query \"%s\" from its failure until %s cannot be completed, so some partitions lack them"
+                                                    .formatted(
+                                                            current.query().name(),
+                                                            ValueText.formatTimestamp(endNanos)));
+                            return statement.get();
+                        },
+                        context.executor());
+    }
+
+    private CompletableFuture<Catalog> addVersion(QueryEntry definition, long endNanos, boolean savesState) {
+        QuerySuccession succession = new QuerySuccession(
+                context,
+                definition,
+                QueryDraft.copyOf(definition, QueryOptions.DEFAULT),
+                GAP_REMEDY,
+                version -> version.withEnd(endNanos, definition.suspension()).withStateSavedAtEnd(savesState));
+        CompletableFuture<Void> stateTopic = savesState
+                ? SystemTopics.createCheckpointTopic(
+                        context.log(), context.namespace(), context.catalog().nextId())
+                : CompletableFuture.allOf();
+        return stateTopic.thenComposeAsync(_ -> succession.continueWithState(), context.executor());
+    }
+
+    /** Returns true if the failed version was to end where an earlier failure had left the output. */
+    private boolean isFailedCompletion(QueryFailure failure) {
+        return context.catalog().failures().stream()
+                .anyMatch(earlier -> earlier.topic().equals(failure.topic())
+                        && earlier.lastVersionId() < failure.lastVersionId()
+                        && earlier.computeEndNanos() == failure.plannedEndNanos());
+    }
+
+    private static boolean isPermanent(Throwable problem) {
+        return Scope.unwrapFailure(problem) instanceof QueryException error
+                && error.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+    }
+}

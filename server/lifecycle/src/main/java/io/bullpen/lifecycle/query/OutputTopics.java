@@ -1,0 +1,152 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.HistoryEntry.Action;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.sql.QueryOptions;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
+public final class OutputTopics {
+    private static final long UNLIMITED_RETENTION = -1;
+    private static final int MAX_DELETION_LOOKUPS = 1000;
+
+    private OutputTopics() {}
+
+    /** Starts to look up the result topic of query {@code name}, and returns the action that removes an empty one. */
+    static Supplier<CompletableFuture<Void>> prepareRemoval(ChangeContext context, String name) {
+        String topic = context.namespace().getResultTopic(name);
+        CompletableFuture<Optional<TopicDescription>> lookup = context.log().describeTopic(topic);
+        return () -> lookup.thenCompose(existing ->
+                existing.isEmpty() ? CompletableFuture.allOf() : deleteIfEmpty(context, topic, ObjectKind.QUERY, name));
+    }
+
+    static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
+        return context.log()
+                .createTopic(
+                        draft.getTopic(context.namespace()),
+                        draft.partitionCount(),
+                        buildConfiguration(draft.options().retentionMillis()));
+    }
+
+    /** Creates the topic of {@code entry} again if it was deleted. */
+    static CompletableFuture<Void> restoreResultTopic(ChangeContext context, QueryEntry entry) {
+        String retention = entry.options().get("retention");
+        Map<String, String> configuration =
+                buildConfiguration(retention == null ? null : QueryOptions.tryParseRetentionMillis(retention));
+        return context.log()
+                .describeTopic(entry.topic())
+                .thenCompose(existing -> existing.isPresent()
+                        ? CompletableFuture.allOf()
+                        : context.log().createTopic(entry.topic(), entry.query().partitionCount(), configuration));
+    }
+
+    /** All side outputs have one retention, which Kafka stores as that of the error topic. */
+    public static CompletableFuture<List<Void>> createSideOutputs(ChangeContext context, String table) {
+        return context.log()
+                .describeTopic(context.namespace().getErrorPartition().topic())
+                .thenApply(errors -> buildConfiguration(
+                        errors.map(TopicDescription::retentionMillis).orElse(UNLIMITED_RETENTION)))
+                .thenCompose(configuration -> Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
+                        .map(topic -> deleteIfEmpty(context, topic, ObjectKind.TABLE, table)
+                                .thenCompose(_ -> context.log().createTopic(topic, 1, configuration)))
+                        .toList()));
+    }
+
+    /** Deletes the output topics of the dropped object that {@code statement} names. */
+    public static CompletableFuture<Void> purgeTopics(ChangeContext context, Statement.Drop statement) {
+        String name = statement.name();
+        ChangeContext recording = context.withHistory(Action.PURGE, statement.kind(), name, "");
+        if (statement.kind() == ObjectKind.QUERY) {
+            QueryRemoval.checkHasEnded(context.catalog(), name);
+            return deleteTopics(recording, List.of(context.namespace().getResultTopic(name)));
+        }
+        CatalogLookup.checkNameIsFree(context.catalog(), name);
+        return deleteTopics(recording, listSideOutputs(context.namespace(), name));
+    }
+
+    static List<String> listSideOutputs(Namespace namespace, String table) {
+        return List.of(
+                namespace.getLatePartition(table).topic(),
+                namespace.getRejectedPartition(table).topic());
+    }
+
+    /** A null {@code retentionMillis} selects the broker's default. */
+    private static Map<String, String> buildConfiguration(@Nullable Long retentionMillis) {
+        Map<String, String> configuration = new TreeMap<>();
+        configuration.put("cleanup.policy", "delete");
+        if (retentionMillis != null) {
+            configuration.put("retention.ms", retentionMillis.toString());
+            configuration.put("retention.bytes", Long.toString(UNLIMITED_RETENTION));
+        }
+        return configuration;
+    }
+
+    /** An empty topic may have other settings than the new one needs. A topic with records fails the statement. */
+    private static CompletableFuture<Void> deleteIfEmpty(
+            ChangeContext context, String topic, ObjectKind kind, String name) {
+        return context.log().describeTopic(topic).thenCompose(existing -> {
+            if (existing.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return listOffsetsIfPresent(context, topic).thenCompose(offsets -> {
+                if (offsets.stream().anyMatch(range -> range.start() < range.end())) {
+                    throw new QueryException(
+                            SqlState.DUPLICATE_OBJECT,
+                            ("topic \"%s\" still holds the records of an earlier %s; choose another name, or delete them with"
+                                            + " DROP %s \"%s\" PURGE")
+                                    .formatted(topic, kind.name().toLowerCase(Locale.ROOT), kind, name));
+                }
+                return deleteTopics(context, List.of(topic));
+            });
+        });
+    }
+
+    /** Brokers learn of a deletion one by one, so a topic can be described after {@code PURGE} and then be missing. */
+    static CompletableFuture<List<OffsetRange>> listOffsetsIfPresent(ChangeContext context, String topic) {
+        return context.log()
+                .listOffsets(topic)
+                .exceptionallyCompose(failure -> Scope.unwrapFailure(failure) instanceof LogException cause
+                                && cause.getReason() == LogException.Reason.DATA_MISSING
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Lets the next statement see a deletion, which Kafka acknowledges before its brokers have applied it. */
+    private static CompletableFuture<Void> awaitDeletion(
+            ChangeContext context, String topic, int remainingLookupCount) {
+        return context.log()
+                .describeTopic(topic)
+                .thenCompose(existing -> existing.isEmpty() || remainingLookupCount == 0
+                        ? CompletableFuture.allOf()
+                        : awaitDeletion(context, topic, remainingLookupCount - 1));
+    }
+
+    /** The transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
+    private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
+        return context.recordHistory()
+                .thenCompose(_ -> CompletableFuture.allOf(topics.stream()
+                        .map(topic -> context.log()
+                                .deleteTopic(topic)
+                                .thenCompose(_ -> awaitDeletion(context, topic, MAX_DELETION_LOOKUPS)))
+                        .toArray(CompletableFuture<?>[]::new)));
+    }
+}

@@ -1,0 +1,200 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.CutTimes;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.source.LatestStart;
+import io.bullpen.lifecycle.source.StartPoints;
+import io.bullpen.lifecycle.source.StreamTail;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.lifecycle.transaction.Dataflows;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Chooses the start time and the dataflow that new query versions share, and records them. */
+final class QueryPlacement {
+    private final ChangeContext context;
+    private final QueryGroup group;
+    private final LogicalPlan plan;
+    private final List<StreamEntry> streams;
+    private final List<QueryVersion> versions;
+    private final int firstQueryId;
+
+    private record ScannedStream(LatestStart start, long latestNanos) {}
+
+    QueryPlacement(ChangeContext context, QueryGroup group, List<QueryVersion> versions) {
+        this.group = group;
+        this.context = context;
+        this.versions = versions;
+        plan = versions.getFirst().draft().plan();
+        streams = DataflowInput.listInputs(plan).stream()
+                .map(input -> context.catalog().getStream(input.table()))
+                .toList();
+        firstQueryId = context.catalog().nextId();
+        findPrimary().ifPresent(Dataflows::checkHealthy);
+    }
+
+    /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
+    CompletableFuture<Catalog> startAtLatest(
+            Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
+
+        Optional<DataflowEntry> primary = findPrimary();
+        if (primary.isPresent()) {
+            return mapStreams(stream -> tails.apply(stream).boundLatestNanos(context.catalog(), context.getNowNanos()))
+                    .thenCombine(prerequisite, (times, _) -> Collections.max(times))
+                    .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
+        }
+        return mapStreams(stream -> {
+                    StreamTail tail = tails.apply(stream);
+                    return context.checkSourceTopic(stream)
+                            .thenCombine(prerequisite, (topic, _) -> topic)
+                            .thenCompose(topic -> context.log()
+                                    .listOffsets(stream.table().topic())
+                                    .thenComposeAsync(
+                                            offsets -> scanStream(stream, tail, topic, offsets), context.executor()));
+                })
+                .thenCompose(this::startDataflowAtLatest);
+    }
+
+    private CompletableFuture<ScannedStream> scanStream(
+            StreamEntry stream, StreamTail tail, TopicDescription topic, List<OffsetRange> offsets) {
+        LatestStart start = new LatestStart(
+                context.log(),
+                context.executor(),
+                context.catalog(),
+                stream.table(),
+                topic,
+                offsets,
+                context.getNowNanos());
+        return start.scanLatestNanos().thenApply(latestNanos -> {
+            tail.adoptScan(start);
+            return new ScannedStream(start, latestNanos);
+        });
+    }
+
+    private CompletableFuture<Catalog> startDataflowAtLatest(List<ScannedStream> scans) {
+        long startNanos = CutTimes.roundUpToSecond(
+                scans.stream().mapToLong(ScannedStream::latestNanos).max().orElseThrow());
+        if (startNanos == Long.MIN_VALUE) {
+            return startFromMarks(startNanos, _ -> {});
+        }
+        List<CatalogChange> streamChanges = scans.stream()
+                .flatMap(scan -> scan.start().getChanges().stream())
+                .toList();
+        return Dataflows.collectPoints(
+                        plan,
+                        input -> scans.get(input.index())
+                                .start()
+                                .findStartPoints(startNanos, context.listMarks(input.table())))
+                .thenCompose(points -> startDataflow(startNanos, points, streamChanges));
+    }
+
+    /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
+    CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
+        return continueUnlessRecorded(tryJoinAny(startNanos, _ -> true), () -> startFromMarks(startNanos, pointCheck));
+    }
+
+    /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */
+    CompletableFuture<Catalog> startAtPoints(long startNanos, List<SourcePoint> points) {
+        Predicate<DataflowEntry> readsAll = dataflow -> dataflow.startPoints().stream()
+                .allMatch(point -> point.offset()
+                        <= SourcePoint.selectPoint(points, point.partition()).offset());
+        return continueUnlessRecorded(
+                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, points, List.of()));
+    }
+
+    /**
+     * Joins an {@code eligible} dataflow that has not passed {@code startNanos}, if there is one.
+     * It tries the dataflows one by one, because a hold on several reports only the cut of the most advanced.
+     * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
+     */
+    private CompletableFuture<Catalog> tryJoinAny(long startNanos, Predicate<DataflowEntry> eligible) {
+        CompletableFuture<Catalog> attempt =
+                mapStreams(context::checkSourceTopic).thenApply(_ -> context.catalog());
+        for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), group)) {
+            if (dataflow.error() == null
+                    && eligible.test(dataflow)
+                    && dataflow.startNanos() <= startNanos
+                    && versions.stream()
+                            .allMatch(version ->
+                                    context.catalog().findEarliestSharingNanos(version.topic()) <= startNanos)
+                    && context.control().getStatus().findCommittedNanos(dataflow) <= startNanos) {
+                attempt = continueUnlessRecorded(attempt, () -> tryJoinAt(dataflow, startNanos));
+            }
+        }
+        return attempt;
+    }
+
+    private Optional<DataflowEntry> findPrimary() {
+        return CatalogLookup.findPrimary(context.catalog(), group);
+    }
+
+    private <T> CompletableFuture<List<T>> mapStreams(Function<StreamEntry, CompletableFuture<T>> request) {
+        return Futures.collectAll(streams.stream().map(request).toList());
+    }
+
+    private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
+        return context.recordAtCut(dataflow.id(), (_, earliestCutNanos) -> {
+            long startNanos = Math.max(latestNanos, Math.max(earliestCutNanos, dataflow.startNanos()));
+            return QueryVersion.listChanges(versions, context, dataflow, CutTimes.roundUpToSecond(startNanos));
+        });
+    }
+
+    private CompletableFuture<Catalog> continueUnlessRecorded(
+            CompletableFuture<Catalog> attempt, Supplier<CompletableFuture<Catalog>> nextAttempt) {
+        return attempt.thenCompose(
+                catalog -> catalog.queries().containsKey(firstQueryId) ? attempt : nextAttempt.get());
+    }
+
+    private CompletableFuture<Catalog> tryJoinAt(DataflowEntry dataflow, long startNanos) {
+        return context.recordAtCut(
+                dataflow.id(),
+                (_, earliestCutNanos) -> earliestCutNanos <= startNanos
+                        ? QueryVersion.listChanges(versions, context, dataflow, startNanos)
+                        : List.of());
+    }
+
+    /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
+    private CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
+        return Dataflows.collectPoints(plan, input -> {
+                    StreamEntry stream = streams.get(input.index());
+                    return context.log().listOffsets(stream.table().topic()).thenApply(offsets -> {
+                        StartPoints start = StartPoints.selectPoints(
+                                context.listMarks(input.table()), stream.listReplayableOffsets(offsets), startNanos);
+                        pointCheck.accept(start);
+                        return start.points();
+                    });
+                })
+                .thenCompose(points -> startDataflow(startNanos, points, List.of()));
+    }
+
+    private CompletableFuture<Catalog> startDataflow(
+            long startNanos, List<SourcePoint> points, List<CatalogChange> streamChanges) {
+        // The coordinator may have removed a dataflow since the statement began.
+        return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
+            DataflowEntry dataflow =
+                    Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
+            List<CatalogChange> changes = new ArrayList<>(streamChanges);
+            changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+            return CompletableFuture.completedFuture(changes);
+        });
+    }
+}

@@ -1,0 +1,116 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.HistoryEntry.Action;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.source.StreamTail;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.lifecycle.transaction.Dataflows;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.sql.ValueText;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** {@code CREATE OR REPLACE QUERY}: a changed plan becomes a new version, which continues on the same topic. */
+final class QueryReplacement {
+    private QueryReplacement() {}
+
+    static CompletableFuture<Catalog> replaceQuery(
+            ChangeContext context, QueryEntry old, QueryDraft draft, Function<StreamEntry, StreamTail> tails) {
+        checkCompatible(old, draft);
+        ChangeContext recording = context.withHistory(Action.REPLACE, ObjectKind.QUERY, draft.name(), draft.sql());
+        boolean discardsState = draft.options().discardsState();
+        if (!discardsState
+                && old.suspension() == null
+                && draft.plan().equals(old.query().plan())
+                && !draft.changesPartitioningOption(old)) {
+            return keepVersion(recording, old, draft);
+        }
+        QuerySuccession succession = new QuerySuccession(
+                recording, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
+        FailedOutput output = new FailedOutput(context, old);
+        return (discardsState
+                        ? output.completeBefore(
+                                FailedOutput.Successor.GAP, () -> succession.continueWithoutState(tails))
+                        : output.completeBefore(
+                                old.query().plan().equals(draft.plan())
+                                        ? FailedOutput.Successor.SAME_DEFINITION
+                                        : FailedOutput.Successor.OTHER_DEFINITION,
+                                succession::continueWithState))
+                .thenApply(catalog -> {
+                    context.notices()
+                            .accept("the new definition of \"%s\" applies %s"
+                                    .formatted(
+                                            draft.name(),
+                                            describeSwitch(CatalogLookup.requireQuery(catalog, draft.name()))));
+                    return catalog;
+                });
+    }
+
+    /** Records only the text and the limits, which change no result. */
+    private static CompletableFuture<Catalog> keepVersion(ChangeContext context, QueryEntry old, QueryDraft draft) {
+        Dataflows.checkHealthy(CatalogLookup.getDataflow(context.catalog(), old));
+        QueryEntry updated = old.withDefinition(
+                draft.sql(),
+                QueryVersion.inheritOptions(old, draft.options()),
+                draft.options().overrideLimits(old.limits()));
+        return updated.equals(old)
+                ? context.skipStatement("query \"%s\" is unchanged".formatted(draft.name()))
+                : context.recordChanges(List.of(updated));
+    }
+
+    private static String describeSwitch(QueryEntry entry) {
+        if (!entry.hasOutput()) {
+            return "once it has rebuilt its state; the old one continues until then, and SHOW QUERIES lists the progress";
+        }
+        return entry.outputStartNanos() == Long.MIN_VALUE
+                ? "from the beginning"
+                : "from event time " + ValueText.formatTimestamp(entry.outputStartNanos());
+    }
+
+    private static void checkCompatible(QueryEntry old, QueryDraft draft) {
+        checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
+        if (!draft.options().discardsState()) {
+            // The versions divide the output by result time, so another delay would omit or repeat left rows.
+            checkUnchanged(
+                    "join delay",
+                    Duration.ofNanos(old.query().plan().root().getDelayNanos()),
+                    Duration.ofNanos(draft.plan().root().getDelayNanos()));
+        }
+        checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
+        checkUnchanged("'format'", old.query().format(), draft.options().format());
+        checkUnchanged(
+                "'partitions'", old.query().partitionCount(), draft.options().partitionCount());
+        checkUnchanged(
+                "'start'",
+                old.options().getOrDefault("start", "latest"),
+                draft.options().written().get("start"));
+        checkUnchanged(
+                "'retention'",
+                old.options().getOrDefault("retention", "the default"),
+                draft.options().written().get("retention"));
+    }
+
+    private static String formatStreams(LogicalPlan plan) {
+        return DataflowInput.listInputs(plan).stream().map(DataflowInput::table).collect(Collectors.joining(" and "));
+    }
+
+    private static void checkUnchanged(String property, Object oldValue, @Nullable Object newValue) {
+        if (newValue != null && !newValue.equals(oldValue)) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a replacement cannot change the %s of a query from %s to %s; drop the query and create it again"
+                            .formatted(property, oldValue, newValue));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StateTransfer;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.plan.physical.QueryLimits;
+import io.bullpen.sql.QueryOptions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * A {@link QueryEntry} before it has a dataflow and a start time.
+ *
+ * @param predecessorEndNanos the event time below which earlier versions write {@code topic}
+ * @param predecessorChanges the changes that end the previous version
+ * @param ending gives the entry its end, if that is known in advance
+ */
+record QueryVersion(
+        QueryDraft draft,
+        String topic,
+        String owner,
+        SortedMap<String, String> options,
+        QueryLimits limits,
+        long predecessorEndNanos,
+        List<CatalogChange> predecessorChanges,
+        UnaryOperator<QueryEntry> ending) {
+
+    static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
+        SortedMap<String, String> options = new TreeMap<>(draft.options().written());
+        options.remove("state");
+        return new QueryVersion(
+                draft,
+                topic,
+                owner,
+                options,
+                draft.options().limits(),
+                Long.MIN_VALUE,
+                List.of(),
+                UnaryOperator.identity());
+    }
+
+    /** Succeeds {@code old}, with the output from {@code endNanos}. Options that {@code draft} omits are inherited. */
+    static QueryVersion createSuccessor(QueryEntry old, QueryDraft draft, long endNanos, List<CatalogChange> endings) {
+        SortedMap<String, String> options = inheritOptions(old, draft.options());
+        if (draft.partitioning().strategy() != old.query().strategy()
+                && !draft.options().written().containsKey("partitioning")) {
+            options.remove("partitioning");
+        }
+        return new QueryVersion(
+                draft.withOutputOf(old.query()),
+                old.topic(),
+                old.owner(),
+                options,
+                draft.options().overrideLimits(old.limits()),
+                endNanos,
+                endings,
+                UnaryOperator.identity());
+    }
+
+    QueryVersion withEnding(UnaryOperator<QueryEntry> newEnding) {
+        return new QueryVersion(
+                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, newEnding);
+    }
+
+    /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
+    static SortedMap<String, String> inheritOptions(QueryEntry old, QueryOptions overrides) {
+        SortedMap<String, String> options = new TreeMap<>(overrides.written());
+        options.keySet().removeAll(Set.of("start", "state"));
+        old.options().forEach((name, value) -> options.putIfAbsent(name, value));
+        options.values().removeIf(String::isEmpty);
+        return options;
+    }
+
+    /** Returns the changes that start {@code versions}, with consecutive IDs, in {@code dataflow}, which may be new. */
+    static List<CatalogChange> listChanges(
+            List<QueryVersion> versions, ChangeContext context, DataflowEntry dataflow, long startNanos) {
+        List<CatalogChange> changes = new ArrayList<>();
+        versions.forEach(version -> changes.addAll(version.predecessorChanges()));
+        if (!context.catalog().dataflows().containsKey(dataflow.id())) {
+            changes.add(dataflow);
+        }
+        List<SourcePoint> startPoints = listStartPoints(context, dataflow, startNanos);
+        for (int index = 0; index < versions.size(); index++) {
+            changes.add(
+                    versions.get(index).toEntry(context.catalog().nextId() + index, dataflow, startNanos, startPoints));
+        }
+        return changes;
+    }
+
+    QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
+        return ending.apply(new QueryEntry(
+                draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()),
+                dataflow.id(),
+                QueryEntry.NO_END,
+                topic,
+                draft.sql(),
+                owner,
+                options,
+                limits,
+                Math.max(startNanos, predecessorEndNanos),
+                startPoints,
+                null,
+                StateTransfer.NONE));
+    }
+
+    private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {
+        if (startNanos == dataflow.startNanos()) {
+            return List.of();
+        }
+        List<SourcePoint> startPoints = new ArrayList<>();
+        for (DataflowInput input : dataflow.listInputs()) {
+            startPoints.addAll(input.qualifyPoints(context.listMarks(input.table()).stream()
+                    .filter(mark -> mark.dataflowId() == dataflow.id() && mark.timeNanos() <= startNanos)
+                    .map(ReplayMark::points)
+                    .max(Comparator.comparingLong(points ->
+                            points.stream().mapToLong(SourcePoint::offset).sum()))
+                    .orElse(input.selectPoints(dataflow.startPoints()))));
+        }
+        return startPoints.equals(dataflow.startPoints()) ? List.of() : startPoints;
+    }
+}

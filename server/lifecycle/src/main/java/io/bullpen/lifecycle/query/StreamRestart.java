@@ -1,0 +1,128 @@
+package io.bullpen.lifecycle.query;
+
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.lifecycle.source.SourceLoss;
+import io.bullpen.lifecycle.source.StartPoints;
+import io.bullpen.lifecycle.transaction.ChangeContext;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds where the successors of {@code failedDataflows}, which all read {@code stream}, can read it again. */
+record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEntry> failedDataflows) {
+    /**
+     * Where the new dataflows begin to read.
+     *
+     * @param replacement the stream without its history, if recorded offsets now name other records
+     * @param lostNanos a time above the lost records, or {@code Long.MIN_VALUE} if this stream has lost none
+     */
+    record Start(String table, @Nullable StreamEntry replacement, List<SourcePoint> points, long lostNanos) {}
+
+    /** {@code cutNanos} is a time above everything that the failed dataflows have committed. */
+    CompletableFuture<Start> findStart(long cutNanos) {
+        String topic = stream.table().topic();
+        return context.log().describeTopic(topic).thenCompose(description -> {
+            String topicId = description
+                    .filter(found -> found.partitionCount() >= stream.partitionCount())
+                    .orElseThrow(() -> createRefusal(
+                            getTable(),
+                            "topic \"%s\" must exist with at least %d partitions"
+                                    .formatted(topic, stream.partitionCount())))
+                    .id();
+            return context.log()
+                    .listOffsets(topic)
+                    .thenCompose(offsets -> findStart(topicId, offsets.subList(0, stream.partitionCount()), cutNanos));
+        });
+    }
+
+    private CompletableFuture<Start> findStart(String topicId, List<OffsetRange> retained, long cutNanos) {
+        if (!topicId.equals(stream.topicId())) {
+            return startWithoutHistory(topicId, retained, _ -> 0);
+        }
+        SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
+        return Futures.collectAll(streamReadPositions()
+                        .map(positions -> loss.checkTruncated(positions, retained))
+                        .toList())
+                .thenCompose(truncated -> truncated.contains(true)
+                        ? startWithoutHistory(topicId, retained, this::findReadOffset)
+                        : startFromMarks(retained, cutNanos));
+    }
+
+    static QueryException createRefusal(String table, String reason) {
+        return new QueryException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "table \"%s\" cannot resume after a gap: %s".formatted(table, reason));
+    }
+
+    private CompletableFuture<Start> startFromMarks(List<OffsetRange> retained, long cutNanos) {
+        List<ReplayMark> marks = context.listMarks(getTable());
+        List<SourcePoint> points =
+                StartPoints.selectPoints(marks, retained, cutNanos).points();
+        List<SourcePoint> pointsAfterLoss = points.stream()
+                .filter(point -> point.offset()
+                        > StartPoints.findLastPointBefore(marks, point.partition(), cutNanos)
+                                .offset())
+                .toList();
+        return new SourceLoss(context.log(), context.executor(), stream)
+                .boundLostNanos(pointsAfterLoss, retained, context.getNowNanos())
+                .thenApply(lostNanos -> new Start(getTable(), null, points, lostNanos));
+    }
+
+    private CompletableFuture<Start> startWithoutHistory(
+            String topicId, List<OffsetRange> retained, IntToLongFunction firstOffset) {
+        if (context.catalog().listDataflows(getTable()).size() > failedDataflows.size()) {
+            throw createRefusal(
+                    getTable(),
+                    "its topic was replaced or truncated, and not all of its queries have failed; drop the others");
+        }
+        List<SourcePoint> points = IntStream.range(0, stream.partitionCount())
+                .mapToObj(index -> new SourcePoint(
+                        index,
+                        Math.clamp(
+                                firstOffset.applyAsLong(index),
+                                retained.get(index).start(),
+                                retained.get(index).end()),
+                        Long.MIN_VALUE))
+                .toList();
+        Map<Integer, List<OffsetRange>> committedSideOutputs = new TreeMap<>();
+        points.forEach(
+                point -> committedSideOutputs.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
+        StreamEntry replacement = new StreamEntry(
+                        stream.table(), topicId, stream.partitionCount(), List.of(), committedSideOutputs)
+                .withTiming(stream.timing())
+                .withSchemaHistory(stream.schemaHistory().withoutOffsets());
+        return new SourceLoss(context.log(), context.executor(), replacement)
+                .boundLostNanos(points, retained, context.getNowNanos())
+                .thenApply(lostNanos -> new Start(getTable(), replacement, points, lostNanos));
+    }
+
+    private long findReadOffset(int partition) {
+        return streamReadPositions()
+                .flatMap(positions -> Stream.ofNullable(positions.get(partition)))
+                .mapToLong(ReadPosition::offset)
+                .reduce(0, Math::max);
+    }
+
+    private Stream<Map<Integer, ReadPosition>> streamReadPositions() {
+        return failedDataflows.stream()
+                .map(dataflow -> dataflow.getInput(getTable())
+                        .selectValues(dataflow.proposeGeneration().recovery().readPositions()));
+    }
+
+    private String getTable() {
+        return stream.table().name();
+    }
+}

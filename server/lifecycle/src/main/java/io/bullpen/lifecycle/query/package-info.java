@@ -1,0 +1,2 @@
+/** The statements that create, replace, resume and drop a query. */
+package io.bullpen.lifecycle.query;

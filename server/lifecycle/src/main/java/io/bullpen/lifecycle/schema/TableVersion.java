@@ -1,0 +1,18 @@
+package io.bullpen.lifecycle.schema;
+
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a reference table after all of its recorded changes. */
+public record TableVersion(ReferenceTable table, ReferenceRows rows) {
+    public static TableVersion ofNewest(ReferenceEntry entry) {
+        return new TableVersion(entry.table(), entry.computeRows(Long.MAX_VALUE));
+    }
+
+    public List<List<@Nullable Object>> listRows() {
+        return List.copyOf(rows.rowsByPrimaryKey().values());
+    }
+}

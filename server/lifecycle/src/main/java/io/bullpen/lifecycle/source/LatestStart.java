@@ -1,0 +1,124 @@
+package io.bullpen.lifecycle.source;
+
+import io.bullpen.catalog.ArrivalBound;
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Finds where a new dataflow with {@code 'start' = 'latest'} begins. A bounded scan of the newest records gives the start
+ * time. The log's timestamp index then shows whether an earlier record can matter, and if so the dataflow begins before it.
+ */
+public final class LatestStart {
+    private final LogService log;
+    private final Executor executor;
+    private final StreamTable table;
+    private final long nowNanos;
+    private final List<CatalogChange> changes;
+    private final Catalog catalog;
+    private final List<OffsetRange> offsets;
+    private final TailScan tail;
+
+    /** {@code retained} are the offsets of the table's {@code topic}, which were listed before {@code nowNanos}. */
+    public LatestStart(
+            LogService log,
+            Executor executor,
+            Catalog current,
+            StreamTable table,
+            TopicDescription topic,
+            List<OffsetRange> retained,
+            long nowNanos) {
+        this.log = log;
+        this.executor = executor;
+        this.table = table;
+        this.nowNanos = nowNanos;
+        // A running reader may be beyond the frontier, and requests its own bounds.
+        boolean needsBounds = !topic.logAppendTime()
+                && table.maxFutureSkewNanos() != null
+                && current.listDataflows(table.name()).isEmpty();
+        changes = needsBounds ? List.of(boundUnreadOffsets(current, table.name(), retained, nowNanos)) : List.of();
+        catalog = current.apply(changes);
+        offsets = catalog.getStream(table.name()).listReplayableOffsets(retained);
+        tail = new TailScan(log, executor, table);
+    }
+
+    /** Returns the changes that the scans assume, which must be recorded together with the dataflow. */
+    public List<CatalogChange> getChanges() {
+        return changes;
+    }
+
+    TailScan getTail() {
+        return tail;
+    }
+
+    long getNowNanos() {
+        return nowNanos;
+    }
+
+    /** Returns {@link TailScan#computeLatestNanos}. */
+    public CompletableFuture<Long> scanLatestNanos() {
+        return tail.scanWatermarks(catalog, nowNanos, offsets).thenApply(_ -> tail.computeLatestNanos());
+    }
+
+    /** Returns points before every row at or after {@code startNanos}, which is at least {@link #scanLatestNanos}. */
+    public CompletableFuture<List<SourcePoint>> findStartPoints(long startNanos, List<ReplayMark> marks) {
+        if (!mapPartitions(index -> tail.getPartition(index).hasScannedFrom(0)).contains(false)) {
+            return CompletableFuture.completedFuture(
+                    mapPartitions(index -> tail.getPartition(index).findStartPoint(startNanos)));
+        }
+        List<SourcePoint> marked =
+                StartPoints.selectPoints(marks, offsets, startNanos).points();
+        return log.findOffsets(
+                        table.topic(),
+                        mapPartitions(index -> tail.getPartition(index).computeMinRelevantMillis(startNanos)))
+                .thenComposeAsync(firstOffsets -> findPointsAt(firstOffsets, marked, startNanos), executor);
+    }
+
+    /** Scans for the watermark at each of {@code firstOffsets} for which neither the tail nor a mark has a point. */
+    private CompletableFuture<List<SourcePoint>> findPointsAt(
+            List<Long> firstOffsets, List<SourcePoint> marked, long startNanos) {
+        List<Optional<SourcePoint>> known =
+                mapPartitions(index -> tail.getPartition(index).hasScannedFrom(firstOffsets.get(index))
+                        ? Optional.of(tail.getPartition(index).findStartPoint(startNanos))
+                        : Optional.of(marked.get(index)).filter(point -> point.offset() >= firstOffsets.get(index)));
+        List<OffsetRange> earlierOffsets =
+                mapPartitions(index -> known.get(index).isPresent()
+                        ? new OffsetRange(0, 0)
+                        : new OffsetRange(offsets.get(index).start(), firstOffsets.get(index)));
+        TailScan earlier = new TailScan(log, executor, table);
+        return earlier.scanWatermarks(catalog, nowNanos, earlierOffsets)
+                .thenApply(_ -> mapPartitions(index -> known.get(index)
+                        .orElseGet(() -> earlier.getPartition(index).findStartPoint(startNanos))));
+    }
+
+    private <T> List<T> mapPartitions(IntFunction<T> function) {
+        return IntStream.range(0, offsets.size()).mapToObj(function).toList();
+    }
+
+    private static CatalogChange boundUnreadOffsets(
+            Catalog catalog, String table, List<OffsetRange> retained, long nowNanos) {
+        List<ArrivalBound> bounds = new ArrayList<>();
+        for (int partition = 0; partition < catalog.getStream(table).partitionCount(); partition++) {
+            OffsetRange unread = new OffsetRange(
+                    ReadFrontier.of(catalog, table, partition).offset(),
+                    retained.get(partition).end());
+            if (unread.start() < unread.end()) {
+                bounds.add(new ArrivalBound(partition, unread, nowNanos));
+            }
+        }
+        return new CatalogChange.AddArrivalBounds(table, bounds);
+    }
+}

@@ -1,0 +1,238 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.OffsetSet;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.cluster.adaptation.LatencyMonitor;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.data.Position;
+import io.bullpen.environment.Scope;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges each catch-up dataflow into the primary dataflow of its streams, one at a time.
+ *
+ * <ol>
+ *   <li>Under a hold of both, it records a pending {@link Merge} at the position of the one that is ahead.
+ *   <li>Both stop there, and the catch-up dataflow takes a checkpoint. That commits all of its output.
+ *   <li>One transaction records the checkpoint, moves the queries and removes the catch-up dataflow.
+ *   <li>The primary's tasks add the state in that checkpoint to their own, and continue in the same generation.
+ * </ol>
+ *
+ * <p>The primary waits in step 2, so a merge is deferred while its latency is high, and one that takes too long is
+ * canceled and tried again later.
+ */
+final class DataflowMerger {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
+    private static final int POLL_MILLIS = 25;
+    private static final long MAX_LAG_NANOS = 500_000_000;
+    private static final int MAX_DEFERRAL_MILLIS = 180_000;
+    private static final int FIRST_TIMEOUT_MILLIS = 1000;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+
+    /** It quadruples when the timeout doubles, so failed attempts delay the primary for a falling share of the time. */
+    private static final long FIRST_BACKOFF_MILLIS = 2000;
+
+    private final ClusterControl control;
+    private final NodeEnvironment environment;
+    private final LatencyMonitor latency;
+    private final Scope term;
+    private final Map<Integer, Long> caughtUpMillisBySource = new HashMap<>();
+    private int failureCount;
+    private long proposedMillis;
+    private long nextAttemptMillis = Long.MIN_VALUE;
+
+    DataflowMerger(ClusterControl control, NodeEnvironment environment, LatencyMonitor latency, Scope term) {
+        this.control = control;
+        this.environment = environment;
+        this.latency = latency;
+        this.term = term;
+        proposedMillis = term.getElapsedMillis();
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::advanceMerges);
+    }
+
+    private CompletableFuture<?> advanceMerges() {
+        caughtUpMillisBySource
+                .keySet()
+                .retainAll(control.getCatalog().dataflows().keySet());
+        Collection<DataflowEntry> dataflows = control.getCatalog().dataflows().values();
+        for (DataflowEntry primary : dataflows) {
+            for (Merge merge : primary.merges()) {
+                if (merge.isPending()) {
+                    return resolveMerge(primary, merge);
+                }
+                if (isObsolete(merge, primary)) {
+                    return removeMerge(primary, merge);
+                }
+            }
+        }
+        for (DataflowEntry primary : dataflows) {
+            for (DataflowEntry source : dataflows) {
+                if (term.getElapsedMillis() >= nextAttemptMillis
+                        && canMerge(source, primary)
+                        && !isDeferred(source, primary)) {
+                    return proposeMerge(source.id(), primary.id());
+                }
+            }
+        }
+        return CompletableFuture.allOf();
+    }
+
+    private boolean canMerge(DataflowEntry source, DataflowEntry primary) {
+        if (source.primary()
+                || !primary.primary()
+                || source.isSideOutputPass()
+                || !source.getGroup().equals(primary.getGroup())) {
+            return false;
+        }
+        ClusterStatus status = control.getStatus();
+        long sourceNanos = status.findCommittedNanos(source);
+        return status.isRunning(source)
+                && status.isRunning(primary)
+                && sourceNanos >= primary.startNanos()
+                && sourceNanos + MAX_LAG_NANOS >= status.findCommittedNanos(primary)
+                // The checkpoint of the merge normally commits them, so only a retry waits for an earlier one.
+                && (failureCount == 0 || hasCommittedSideOutputs(source, status.findCheckpoint(source)));
+    }
+
+    /** The deferral is limited, because the second pass over the stream may itself be what keeps the latency high. */
+    private boolean isDeferred(DataflowEntry source, DataflowEntry primary) {
+        long caughtUpMillis = caughtUpMillisBySource.computeIfAbsent(source.id(), _ -> term.getElapsedMillis());
+        boolean hasHeadroom = latency.getEstimate(primary).isSettled()
+                && latency.getEstimate(source).isLow();
+        return !hasHeadroom && term.getElapsedMillis() < caughtUpMillis + MAX_DEFERRAL_MILLIS;
+    }
+
+    private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {
+        return source.sideOutputRanges().entrySet().stream()
+                .allMatch(ranges -> checkpoint.getOffset(ranges.getKey()) >= new OffsetSet(ranges.getValue()).getEnd());
+    }
+
+    private CompletableFuture<?> proposeMerge(int sourceId, int primaryId) {
+        return control.recordAtCut(
+                dataflow -> dataflow.id() == sourceId || dataflow.id() == primaryId, (catalog, cutNanos) -> {
+                    DataflowEntry source = catalog.dataflows().get(sourceId);
+                    DataflowEntry primary = catalog.dataflows().get(primaryId);
+                    if (source == null || primary == null) {
+                        return List.of();
+                    }
+                    proposedMillis = term.getElapsedMillis();
+                    long timeNanos = Math.max(cutNanos, Math.max(source.startNanos(), primary.startNanos()));
+                    return List.of(
+                            new DataflowChange.AddMerge(new Merge(sourceId, timeNanos, null)).forDataflow(primaryId));
+                });
+    }
+
+    /** Reads the position topic, because a heartbeat would report the checkpoint up to 400 ms later. */
+    private CompletableFuture<?> resolveMerge(DataflowEntry primary, Merge merge) {
+        DataflowEntry source = control.getCatalog().dataflows().get(merge.sourceId());
+        long timeoutMillis = (long) FIRST_TIMEOUT_MILLIS << countDoublings();
+        long remainingMillis = proposedMillis + timeoutMillis - term.getElapsedMillis();
+        if (source == null || remainingMillis <= 0) {
+            return cancelMerge(primary, merge);
+        }
+        CompletableFuture<Optional<Generation.Recovery>> timeout = new CompletableFuture<>();
+        term.schedule(remainingMillis, () -> timeout.complete(Optional.empty()));
+        return PositionLog.readRecovery(
+                        environment.log(),
+                        environment.namespace(),
+                        source.id(),
+                        source.proposeGeneration(),
+                        control.getCatalog().listQueries(source.id()))
+                .thenApply(Optional::of)
+                .applyToEither(
+                        timeout,
+                        last -> last.filter(recovery ->
+                                recovery.checkpoint().position().equals(Position.atTime(merge.timeNanos()))))
+                .thenComposeAsync(
+                        recovery -> {
+                            if (recovery.isEmpty()) {
+                                return CompletableFuture.completedFuture(control.getCatalog());
+                            }
+                            var mark = new ReplayMark(
+                                    source.id(),
+                                    merge.timeNanos(),
+                                    recovery.get().checkpoint().replayPoints());
+                            return hasCommittedSideOutputs(source, mark)
+                                    ? completeMerge(primary, merge, recovery.get())
+                                    : cancelMerge(primary, merge);
+                        },
+                        term);
+    }
+
+    private int countDoublings() {
+        return Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
+    }
+
+    private CompletableFuture<Catalog> cancelMerge(DataflowEntry primary, Merge merge) {
+        LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
+        nextAttemptMillis = term.getElapsedMillis() + (FIRST_BACKOFF_MILLIS << (2 * countDoublings()));
+        failureCount++;
+        boolean committed = control.getStatus().findCommittedNanos(primary) >= merge.timeNanos();
+        return control.recordChanges(catalog -> {
+            List<CatalogChange> changes =
+                    new ArrayList<>(committed ? QuerySwitcher.listSwitchesAt(catalog, primary.id(), merge) : List.of());
+            changes.add(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id()));
+            return changes;
+        });
+    }
+
+    /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */
+    private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Generation.Recovery source) {
+        return control.recordChanges(catalog -> {
+            // A recovery that is in progress would replace the row counts that the merge adds.
+            if (!catalog.listMerges(primary.id()).contains(merge)
+                    || !catalog.dataflows().containsKey(merge.sourceId())
+                    || !catalog.isActive(
+                            primary.id(),
+                            Objects.requireNonNull(primary.generation()).number())) {
+                return List.of();
+            }
+            LOGGER.info(
+                    "Merging dataflow {} into dataflow {} after {} ms",
+                    merge.sourceId(),
+                    primary.id(),
+                    term.getElapsedMillis() - proposedMillis);
+            failureCount = 0;
+            // Heartbeats have yet to show the latency that this merge causes.
+            nextAttemptMillis = term.getElapsedMillis() + FIRST_BACKOFF_MILLIS;
+            return List.of(new CatalogChange.CompleteMerge(
+                    primary.id(),
+                    new Merge(merge.sourceId(), merge.timeNanos(), source.checkpoint()),
+                    source.rowCounts()));
+        });
+    }
+
+    private CompletableFuture<Catalog> removeMerge(DataflowEntry primary, Merge merge) {
+        return control.recordChanges(catalog -> {
+            DataflowEntry latest = catalog.dataflows().get(primary.id());
+            return latest != null && isObsolete(merge, latest)
+                    ? List.of(new DataflowChange.RemoveMerge(merge.sourceId()).forDataflow(primary.id()))
+                    : List.of();
+        });
+    }
+
+    private boolean isObsolete(Merge merge, DataflowEntry primary) {
+        return control.getStatus().findCheckpoint(primary).timeNanos() > merge.timeNanos();
+    }
+}

@@ -1,0 +1,103 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Merge;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.data.Position;
+import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A query that has stopped a generation. No step can run with it, so it is suspended at the checkpoint from which the next
+ * generation starts.
+ */
+record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, String reason, boolean topicDeleted) {
+    /** Returns the version whose state the next generation can save. A checkpoint inside a timestamp has no such state. */
+    Optional<Integer> findSavedId(Catalog catalog) {
+        return listUnfinishedVersions(catalog).stream()
+                .filter(QueryEntry::hasOutput)
+                .findFirst()
+                .filter(writer -> {
+                    long cutNanos = findCutNanos(catalog, writer);
+                    return cutNanos < writer.endNanos()
+                            && !recovery.checkpoint().position().isAbove(Position.atTime(cutNanos))
+                            && QueryLineage.of(catalog, writer).findCurrent().isPresent();
+                })
+                .map(writer -> writer.query().id());
+    }
+
+    /** Returns nothing if the query is in no plan of the dataflow. {@code savableIds} have a topic for their state. */
+    List<CatalogChange> listChanges(Catalog catalog, Set<Integer> savableIds) {
+        List<QueryEntry> unfinished = listUnfinishedVersions(catalog);
+        if (unfinished.isEmpty()) {
+            return List.of();
+        }
+        QueryEntry first =
+                unfinished.stream().filter(QueryEntry::hasOutput).findFirst().orElse(unfinished.getFirst());
+        boolean savesState = findSavedId(catalog).filter(savableIds::contains).isPresent();
+        List<CatalogChange> changes = new ArrayList<>();
+        for (QueryEntry entry : QueryLineage.of(catalog, first).versions()) {
+            if (unfinished.contains(entry)) {
+                QueryEntry ended = entry.withEnd(findCutNanos(catalog, entry), entry.isCurrent() ? reason : null)
+                        .withStateSavedAtEnd(savesState && entry.equals(first));
+                // A replacement that was still to take effect remains the definition, and applies when the query
+                // resumes.
+                changes.add(entry.equals(first) ? ended : ended.withOutputStart(QueryEntry.NO_OUTPUT));
+            } else if (entry.isCurrent() && first.hasOutput() && !entry.hasOutput()) {
+                changes.add(entry.withEnd(entry.retire().endNanos(), reason));
+            }
+        }
+        changes.add(describeFailure(catalog, first, unfinished));
+        return changes;
+    }
+
+    private List<QueryEntry> listUnfinishedVersions(Catalog catalog) {
+        return catalog.listQueries(dataflowId).stream()
+                .filter(entry -> entry.topic().equals(topic) && !entry.isFinishedAt(findCutNanos(catalog, entry)))
+                .toList();
+    }
+
+    /** The source of a merge has committed its output up to the merge. */
+    private long findCutNanos(Catalog catalog, QueryEntry entry) {
+        return catalog.listMerges(dataflowId).stream()
+                .filter(merge -> merge.sourceId() == entry.query().cohort())
+                .mapToLong(Merge::timeNanos)
+                .reduce(Math.max(recovery.checkpoint().position().timeNanos(), entry.getEntryNanos()), Math::max);
+    }
+
+    private QueryFailure describeFailure(Catalog catalog, QueryEntry first, List<QueryEntry> unfinished) {
+        List<Position> positions = IntStream.range(
+                        StandingQuery.ERROR_OUTPUT, first.query().partitionCount())
+                .mapToObj(output -> topicDeleted && output != StandingQuery.ERROR_OUTPUT
+                        ? Position.BEGINNING
+                        : findCommittedPosition(catalog, unfinished, output))
+                .toList();
+        int lastVersionId =
+                QueryLineage.of(catalog, first).versions().getLast().query().id();
+        return new QueryFailure(
+                topic, reason, findCutNanos(catalog, first), lastVersionId, topicDeleted, positions, first.endNanos());
+    }
+
+    /** A writer's position is that of its task, and so can lie outside the interval in which a version has the output. */
+    private Position findCommittedPosition(Catalog catalog, List<QueryEntry> unfinished, int output) {
+        Position committed = catalog.findFailure(topic)
+                .filter(earlier -> !catalog.isCompletedBefore(earlier, unfinished.getFirst()))
+                .map(earlier -> earlier.getPosition(output))
+                .orElse(Position.BEGINNING);
+        for (QueryEntry entry : unfinished) {
+            Position written = recovery.outputs().getPosition(entry.query().id(), output);
+            if (written.isAbove(Position.atTime(entry.outputStartNanos()))) {
+                committed = Position.max(committed, Position.min(written, Position.atTime(entry.endNanos())));
+            }
+        }
+        return committed;
+    }
+}

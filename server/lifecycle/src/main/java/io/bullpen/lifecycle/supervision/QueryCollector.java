@@ -1,0 +1,81 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Scope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Removes a dropped query from the catalog once a checkpoint has passed its end, so that its output is complete and no
+ * replay runs it again. A replaced query stays while its successor does, because their topic still holds its rows. A
+ * dataflow is removed with its last query.
+ */
+final class QueryCollector {
+    private static final int POLL_MILLIS = 500;
+
+    private final ClusterControl control;
+    private final Scope term;
+
+    QueryCollector(ClusterControl control, Scope term) {
+        this.control = control;
+        this.term = term;
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::removeFinished);
+    }
+
+    private CompletableFuture<?> removeFinished() {
+        List<DataflowEntry> unused = listUnusedDataflows(control.getCatalog());
+        if (!unused.isEmpty()) {
+            // The newest goes first, so that no dataflow remains that relies on the side outputs of a removed one.
+            DataflowEntry newest = unused.getLast();
+            return control.removeDataflow(
+                    newest.id(),
+                    latest -> listUnusedDataflows(latest).stream().anyMatch(dataflow -> dataflow.id() == newest.id()));
+        }
+        return listRemovals(control.getCatalog()).isEmpty()
+                ? CompletableFuture.allOf()
+                : control.recordChanges(this::listRemovals);
+    }
+
+    private List<DataflowEntry> listUnusedDataflows(Catalog catalog) {
+        return catalog.listUnusedDataflows(selectNeeded(catalog));
+    }
+
+    private List<CatalogChange> listRemovals(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(selectNeeded(catalog).negate())
+                .<CatalogChange>map(
+                        entry -> new CatalogChange.RemoveQuery(entry.query().id()))
+                .toList();
+    }
+
+    private Predicate<QueryEntry> selectNeeded(Catalog catalog) {
+        Map<Integer, Long> checkpointTimes = new HashMap<>();
+        catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.error() == null)
+                .forEach(dataflow -> checkpointTimes.put(
+                        dataflow.id(),
+                        control.getStatus().findCheckpoint(dataflow).timeNanos()));
+        Predicate<QueryEntry> unfinished = entry -> {
+            // A failed dataflow has no time here, because it writes nothing more.
+            Long checkpointNanos = checkpointTimes.get(entry.dataflowId());
+            return entry.isCurrent() || (checkpointNanos != null && !entry.isFinishedAt(checkpointNanos));
+        };
+        Set<String> topicsInUse = catalog.queries().values().stream()
+                .filter(unfinished)
+                .map(QueryEntry::topic)
+                .collect(Collectors.toSet());
+        return unfinished.or(entry -> entry.hasOutput() && topicsInUse.contains(entry.topic()));
+    }
+}

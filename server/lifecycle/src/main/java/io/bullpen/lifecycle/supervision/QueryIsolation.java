@@ -1,0 +1,104 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.control.SystemTopics;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.LogService;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the queries that caused the failures of a generation, so that the next one runs without them. */
+record QueryIsolation(LogService log, Namespace namespace) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryIsolation.class);
+
+    /** Returns what computes the changes that fail those queries from the latest catalog. */
+    CompletableFuture<Function<Catalog, List<CatalogChange>>> prepareChanges(
+            Catalog catalog,
+            int dataflowId,
+            Generation.Recovery recovery,
+            List<NodeMessage.GenerationFailure> failures) {
+        List<QueryEntry> entries = catalog.listQueries(dataflowId);
+        boolean checksTopics = failures.stream().anyMatch(failure -> failure.topic() != null);
+        return listDeletedTopics(checksTopics ? entries : List.of()).thenCompose(deletedTopics -> {
+            SortedMap<String, String> reasonsByTopic = findReasons(entries, failures);
+            deletedTopics.forEach(topic -> reasonsByTopic.put(topic, "its topic %s was deleted".formatted(topic)));
+            List<FailedQuery> queries = new ArrayList<>();
+            reasonsByTopic.forEach((topic, reason) -> {
+                LOGGER.warn("Failing the query that writes {}, because {}", topic, reason);
+                queries.add(new FailedQuery(dataflowId, recovery, topic, reason, deletedTopics.contains(topic)));
+            });
+            return createStateTopics(catalog, queries)
+                    .thenApply(savableIds -> latest -> queries.stream()
+                            .flatMap(query -> query.listChanges(latest, savableIds).stream())
+                            .toList());
+        });
+    }
+
+    /** An operator that all of several queries share is a part of the dataflow, which then keeps being restarted. */
+    private static SortedMap<String, String> findReasons(
+            List<QueryEntry> entries, List<NodeMessage.GenerationFailure> failures) {
+        Set<String> runningTopics = collectTopics(entries, entry -> !entry.hasRecordedEnd());
+        SortedMap<String, String> reasonsByTopic = new TreeMap<>();
+        for (NodeMessage.GenerationFailure failure : failures) {
+            Set<String> topics = collectTopics(
+                    entries,
+                    entry -> entry.topic().equals(failure.topic())
+                            || failure.queryIds().contains(entry.query().id()));
+            if (topics.size() == 1 || !topics.containsAll(runningTopics)) {
+                topics.forEach(topic -> reasonsByTopic.put(topic, failure.message()));
+            }
+        }
+        return reasonsByTopic;
+    }
+
+    private static Set<String> collectTopics(List<QueryEntry> entries, Predicate<QueryEntry> selector) {
+        return entries.stream().filter(selector).map(QueryEntry::topic).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** A task reports one topic, so without this each further deleted one would cost another generation. */
+    private CompletableFuture<List<String>> listDeletedTopics(List<QueryEntry> entries) {
+        return selectAsync(
+                collectTopics(entries, _ -> true),
+                topic -> log.describeTopic(topic).thenApply(Optional::isEmpty));
+    }
+
+    private CompletableFuture<Set<Integer>> createStateTopics(Catalog catalog, List<FailedQuery> queries) {
+        return selectAsync(
+                        queries.stream()
+                                .flatMap(query -> query.findSavedId(catalog).stream())
+                                .toList(),
+                        id -> SystemTopics.createCheckpointTopic(log, namespace, id)
+                                .thenApply(_ -> true))
+                .thenApply(Set::copyOf);
+    }
+
+    /** Returns the {@code candidates} for which {@code request} succeeds with true. */
+    private static <T> CompletableFuture<List<T>> selectAsync(
+            Collection<T> candidates, Function<T, CompletableFuture<Boolean>> request) {
+        return Futures.collectAll(candidates.stream()
+                        .map(candidate -> request.apply(candidate)
+                                .handle((selected, failure) ->
+                                        failure == null && selected ? Stream.of(candidate) : Stream.<T>empty()))
+                        .toList())
+                .thenApply(
+                        results -> results.stream().flatMap(Function.identity()).toList());
+    }
+}

@@ -1,0 +1,160 @@
+package io.bullpen.lifecycle.transaction;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.HistoryEntry;
+import io.bullpen.catalog.HistoryEntry.Action;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.ObjectKind;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What one statement needs to compute and record its change.
+ *
+ * @param catalog the catalog when the statement started; only the coordinator's own changes can follow it
+ * @param executor runs work that is too long for the threads of the coordinator and the log
+ * @param notices receives messages for the user, on any thread
+ * @param exemptDependents see {@link CatalogEditor#withExemptDependents}
+ * @param history is added to each transaction that changes anything
+ */
+public record ChangeContext(
+        ClusterControl control,
+        LogService log,
+        Namespace namespace,
+        InstantSource clock,
+        Executor executor,
+        Catalog catalog,
+        Consumer<String> notices,
+        String userName,
+        Set<String> exemptDependents,
+        List<HistoryEntry> history) {
+    /** Returns the context for the one transaction that performs {@code action}. */
+    public ChangeContext withHistory(Action action, ObjectKind kind, String name, String detail) {
+        HistoryEntry entry =
+                new HistoryEntry(getNowNanos(), userName, action, kind.name().toLowerCase(Locale.ROOT), name, detail);
+        return new ChangeContext(
+                control,
+                log,
+                namespace,
+                clock,
+                executor,
+                catalog,
+                notices,
+                userName,
+                exemptDependents,
+                Stream.concat(history.stream(), Stream.of(entry)).toList());
+    }
+
+    public long getNowNanos() {
+        return Duration.between(Instant.EPOCH, clock.instant()).toNanos();
+    }
+
+    /** Records changes that affect no result. */
+    public CompletableFuture<Catalog> recordChanges(List<CatalogChange> changes) {
+        return recordAtCut(new ClusterControl.Hold.Nothing(), (_, _) -> CompletableFuture.completedFuture(changes));
+    }
+
+    /** Records the history of an action that is no transaction of this context. */
+    public CompletableFuture<Catalog> recordHistory() {
+        return control.recordChanges(_ -> List.copyOf(history));
+    }
+
+    /** Holds one dataflow, and records what {@code update} computes from the latest catalog and the earliest cut. */
+    public CompletableFuture<Catalog> recordAtCut(
+            int dataflowId, BiFunction<Catalog, Long, List<CatalogChange>> update) {
+        return recordAtCut(
+                new ClusterControl.Hold.Steps(dataflow -> dataflow.id() == dataflowId), (latest, earliestCutNanos) -> {
+                    if (!latest.dataflows().containsKey(dataflowId)) {
+                        throw new CatalogChangedException();
+                    }
+                    return CompletableFuture.completedFuture(update.apply(latest, earliestCutNanos));
+                });
+    }
+
+    /** Runs {@code update}, unless the definitions that the statement was validated against have changed. */
+    public CompletableFuture<Catalog> recordAtCut(ClusterControl.Hold hold, ClusterControl.Update update) {
+        return control.updateCatalog(hold, (latest, earliestCutNanos) -> {
+            if (latest.nextId() != catalog.nextId()
+                    || !latest.definitions().equals(catalog.definitions())
+                    || !latest.references().equals(catalog.references())
+                    || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
+                    || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
+                throw new CatalogChangedException();
+            }
+            return update.computeChanges(latest, earliestCutNanos)
+                    .thenApply(changes -> changes.isEmpty()
+                            ? changes
+                            : Stream.concat(changes.stream(), history.stream()).toList());
+        });
+    }
+
+    /** Describes the topic of {@code stream}, and fails unless it is the one for which the table was created. */
+    public CompletableFuture<TopicDescription> checkSourceTopic(StreamEntry stream) {
+        return log.describeTopic(stream.table().topic()).thenApply(description -> {
+            if (description.isEmpty() || !description.get().id().equals(stream.topicId())) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "topic \"%s\" was deleted after table \"%s\" was created; drop the table and create it again"
+                                .formatted(
+                                        stream.table().topic(), stream.table().name()));
+            }
+            return description.get();
+        });
+    }
+
+    /** Returns every known mark of stream {@code table}: the recorded ones, and those of its queries and dataflows. */
+    public List<ReplayMark> listMarks(String table) {
+        List<ReplayMark> marks = new ArrayList<>(catalog.getStream(table).marks());
+        for (DataflowEntry dataflow : catalog.listDataflows(table)) {
+            marks.addAll(control.getStatus().listMarks(dataflow, table));
+            catalog.listQueries(dataflow.id()).stream()
+                    .filter(entry -> !entry.startPoints().isEmpty())
+                    .forEach(entry -> marks.add(new ReplayMark(
+                            dataflow.id(),
+                            entry.query().startNanos(),
+                            dataflow.getInput(table).selectPoints(entry.startPoints()))));
+        }
+        return marks;
+    }
+
+    /** Completes a {@code DROP} of an object that does not exist. */
+    public CompletableFuture<Catalog> skipDrop(Statement.Drop statement) {
+        return statement.purge()
+                ? CompletableFuture.completedFuture(catalog)
+                : skipStatement(statement.kind().formatName(statement.name()) + " does not exist");
+    }
+
+    /** Completes a statement that {@code IF EXISTS} or {@code IF NOT EXISTS} makes a no-op. */
+    public CompletableFuture<Catalog> skipStatement(String reason) {
+        notices.accept(reason + ", skipping");
+        return CompletableFuture.completedFuture(catalog);
+    }
+
+    private static List<QueryEntry> listOpenQueries(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.isCurrent() || !entry.hasRecordedEnd())
+                .toList();
+    }
+}

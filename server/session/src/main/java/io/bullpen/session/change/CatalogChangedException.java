@@ -1,6 +1,0 @@
-package io.bullpen.session.change;
-
-/** The coordinator has changed a query or added a dataflow since the statement was validated, so it must start again. */
-final class CatalogChangedException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-}

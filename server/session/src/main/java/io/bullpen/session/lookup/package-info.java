@@ -1,2 +1,0 @@
-/** Name resolution against the catalog. */
-package io.bullpen.session.lookup;

@@ -1,2 +1,0 @@
-/** Bounded, non-blocking reads of the newest records of a source topic. */
-package io.bullpen.session.source;
