@@ -19,14 +19,17 @@ final class Lz4Payload implements BatchPayload {
 
     private static final int UNCOMPRESSED_FLAG = 1 << 31;
 
-    private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
+/** LZ4 adds at most one byte to this many, apart from a constant. */
+private static final int MAX_EXPANSION_DIVISOR = 255;
+
+    private final BlockCompressor compressor;
 
     /** The records that follow the contents of {@link #frame}. */
     private final ByteWriter pending = new ByteWriter();
 
     private final ByteWriter frame = new ByteWriter();
 
-    Lz4Payload() {
+    Lz4Payload(BlockCompressor compressor) { this.compressor = compressor;
         frame.writeBytes(HEADER, 0, HEADER.length);
     }
 
@@ -41,12 +44,12 @@ final class Lz4Payload implements BatchPayload {
     }
 
     @Override
-    public void finishBlock() {
+    public void finishBlock(String topic) {
+pending.reserve(RecordCompressor.PADDING_BYTES);
+BlockCompressor selected = pending.getLength() > BLOCK_BYTES ? BlockCompressor.LIBRARY : compressor;
         for (int start = 0; start < pending.getLength(); start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, pending.getLength() - start);
-            byte[] target = frame.reserve(Integer.BYTES + compressor.maxCompressedLength(length));
-            int compressedLength =
-                    compressor.compress(pending.getArray(), start, length, target, frame.getLength() + Integer.BYTES);
+            byte[] target = frame.reserve(Integer.BYTES + length + length / MAX_EXPANSION_DIVISOR + RecordCompressor.PADDING_BYTES); int compressedLength = selected.compressBlock(topic, new ByteSlice(pending.getArray(), start, length), target, frame.getLength() + Integer.BYTES);
             if (compressedLength < length) {
                 frame.writeInt(compressedLength);
                 frame.setLength(frame.getLength() + compressedLength);
@@ -65,7 +68,6 @@ final class Lz4Payload implements BatchPayload {
 
     @Override
     public ByteSlice finishPayload() {
-        finishBlock();
         frame.writeInt(0);
         ByteSlice payload = frame.toSlice();
         frame.setLength(HEADER.length);

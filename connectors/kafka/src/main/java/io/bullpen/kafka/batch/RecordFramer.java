@@ -14,8 +14,10 @@ final class RecordFramer {
     /** A batch has at most 2^20 records of less than 2^27 bytes, so the two varints take 3 and 4 bytes at most. */
     private static final int MAX_FRAMING_BYTES = 10;
 
-    /** A record with a null key and a null value has 7 bytes, so a batch of this size has at most 2^20 records. */
-    static final int MAX_BATCH_BYTES = 7 << 20;
+    /** The size of a record with a null key and a null value. */
+static final int MIN_RECORD_BYTES = 7;
+
+static final int MAX_BATCH_BYTES = MIN_RECORD_BYTES << 20;
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;
@@ -46,7 +48,7 @@ final class RecordFramer {
      * in {@code maxBytes}, and returns the index after them.
      */
     int frameRecords(byte[] source, int start, int end, ByteWriter target, int maxBytes) {
-        byte[] bytes = target.reserve(maxBytes);
+        byte[] bytes = target.reserve(maxBytes + ByteWriter.COPY_PADDING_BYTES);
         int next = target.getLength();
         int bodyLimit = next + maxBytes - MAX_FRAMING_BYTES;
         int offsetDelta = recordCount;
@@ -57,9 +59,7 @@ final class RecordFramer {
                 break;
             }
             next = putPreamble(bytes, next, bodyBytes, offsetDelta++);
-            System.arraycopy(source, index + Integer.BYTES, bytes, next, bodyBytes);
-            index += Integer.BYTES + bodyBytes;
-            next += bodyBytes;
+            next = ByteWriter.copyPadded(source, index + Integer.BYTES, bytes, next, bodyBytes); index += Integer.BYTES + bodyBytes;
             bytes[next++] = 0;
         }
         recordCount = offsetDelta;
@@ -72,8 +72,9 @@ final class RecordFramer {
     private static int putPreamble(byte[] target, int index, int bodyBytes, int offsetDelta) {
         int offsetDeltaBytes = offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
         int next = ByteWriter.putVarint(target, index, (long) FIXED_FIELD_BYTES + offsetDeltaBytes + bodyBytes);
-        target[next] = 0;
-        target[next + 1] = 0;
-        return ByteWriter.putVarint(target, next + 2, offsetDelta);
+long groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
+long continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
+ByteWriter.putLong(target, next, (groups | continuationBits) << Short.SIZE);
+return next + Short.BYTES + offsetDeltaBytes;
     }
 }
