@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.batch.BlockCompressor;
-import io.bullpen.kafka.batch.AdaptiveCompressor;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -279,12 +277,13 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return openProducer(
                 "open the writer \"%s\"".formatted(transactionalId),
-                new BatchEncoder(pagePool, compression, new AdaptiveCompressor(), WRITER_BATCH_BYTES), retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
+                WRITER_BATCH_BYTES,
+                retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
                 (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {
-        return openProducer("open an appender", new BatchEncoder(pagePool, compression, BlockCompressor.LIBRARY, APPENDER_BATCH_BYTES), retryPolicy, KafkaLogAppender::new);
+        return openProducer("open an appender", APPENDER_BATCH_BYTES, retryPolicy, KafkaLogAppender::new);
     }
 
     /** Also closes every reader, writer and appender. */
@@ -314,12 +313,13 @@ public final class KafkaLogService implements LogService {
 
     private <P> CompletableFuture<P> openProducer(
             String action,
-            BatchEncoder encoder, RetryPolicy policy,
+            int maxBatchBytes,
+            RetryPolicy policy,
             BiFunction<BrokerSession, BatchEncoder, P> constructor) {
         BrokerSession session = openSession(MemoryPool.NONE, policy);
         return session.submitOperation(
                         action,
-                        () -> constructor.apply(session, encoder))
+                        () -> constructor.apply(session, new BatchEncoder(pagePool, compression, maxBatchBytes)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         session.close();

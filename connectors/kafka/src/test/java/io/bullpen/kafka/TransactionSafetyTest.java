@@ -1,6 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.batch.BlockCompressor;
 import static io.bullpen.kafka.TestCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,7 +65,7 @@ class TransactionSafetyTest {
     private final List<LogPartition> partitions = cluster.createPartitions(name, 2);
     private final BrokerSession session = cluster.openSession();
     private final TransactionCoordinatorClient coordinator = new TransactionCoordinatorClient(session, name);
-    private final BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, BlockCompressor.LIBRARY, 1 << 20);
+    private final BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20);
     private ProducerIdentity producer = coordinator.initializeProducer();
 
     /** The number of epochs by which the sender of a commit marker precedes the current coordinator. */

@@ -33,11 +33,11 @@ public final class BatchEncoder {
      * {@code compression} is {@code NONE} or {@code LZ4}. A partition takes one batch per round of replication, so a
      * compressed batch is filled up to {@code maxCompressedBytes}.
      */
-    public BatchEncoder(PagePool pool, CompressionType compression, BlockCompressor compressor, int maxCompressedBytes) {
+    public BatchEncoder(PagePool pool, CompressionType compression, int maxCompressedBytes) {
         this.pool = pool;
         this.compression = compression;
         boolean compressed = compression == CompressionType.LZ4;
-        payload = compressed ? new Lz4Payload(compressor) : new BatchPayload.Uncompressed();
+        payload = compressed ? new Lz4Payload() : new BatchPayload.Uncompressed();
         maxPayloadBytes = compressed ? maxCompressedBytes : MAX_UNCOMPRESSED_PAYLOAD_BYTES;
         maxFramedBytes = Math.min(MAX_COMPRESSION_RATIO * maxPayloadBytes, RecordFramer.MAX_BATCH_BYTES);
     }
@@ -92,7 +92,7 @@ public final class BatchEncoder {
                 if (requiredBytes > batchFreeBytes && framer.getRecordCount() > 0) {
                     finishBatch(partition, framer.getRecordCount(), batches);
                 } else if (requiredBytes > blockFreeBytes && payload.getPendingBytes() > 0) {
-                    payload.finishBlock(partition.topic());
+                    payload.finishBlock();
                 } else {
                     int maxBytes = Math.max(requiredBytes, Math.min(batchFreeBytes, blockFreeBytes));
                     index = framer.frameRecords(slice.array(), index, end, payload.getFramedRecords(), maxBytes);
@@ -105,7 +105,7 @@ public final class BatchEncoder {
     }
 
     private void finishBatch(LogPartition partition, int recordCount, BatchSet batches) {
-        payload.finishBlock(partition.topic()); ByteSlice bytes = payload.finishPayload();
+        ByteSlice bytes = payload.finishPayload();
         ByteBuffer buffer = batches.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + bytes.length());
         buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, bytes.array(), bytes.offset(), bytes.length());
         batches.addBatch(partition, new OutgoingBatch(buffer, recordCount, compression, System.currentTimeMillis()));

@@ -14,12 +14,12 @@ sealed interface BatchPayload permits BatchPayload.Uncompressed, Lz4Payload {
     /** Returns the size of the framed records that wait for {@link #finishBlock}. */
     int getPendingBytes();
 
-    void finishBlock(String topic);
+    void finishBlock();
 
     /** Returns the current length, in which records that are not yet compressed count in full. */
     int getLength();
 
-    /** Returns the finished blocks as a payload, which is valid until the next call of any method. */
+    /** Returns the payload, which is valid until the next call of any method. */
     ByteSlice finishPayload();
 
     /** The framed records as they are. */
@@ -37,7 +37,7 @@ sealed interface BatchPayload permits BatchPayload.Uncompressed, Lz4Payload {
         }
 
         @Override
-        public void finishBlock(String topic) {}
+        public void finishBlock() {}
 
         @Override
         public int getLength() {

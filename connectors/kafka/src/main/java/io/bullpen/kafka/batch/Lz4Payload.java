@@ -19,17 +19,14 @@ final class Lz4Payload implements BatchPayload {
 
     private static final int UNCOMPRESSED_FLAG = 1 << 31;
 
-/** LZ4 adds at most one byte to this many, apart from a constant. */
-private static final int MAX_EXPANSION_DIVISOR = 255;
-
-    private final BlockCompressor compressor;
+    private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
 
     /** The records that follow the contents of {@link #frame}. */
     private final ByteWriter pending = new ByteWriter();
 
     private final ByteWriter frame = new ByteWriter();
 
-    Lz4Payload(BlockCompressor compressor) { this.compressor = compressor;
+    Lz4Payload() {
         frame.writeBytes(HEADER, 0, HEADER.length);
     }
 
@@ -44,12 +41,12 @@ private static final int MAX_EXPANSION_DIVISOR = 255;
     }
 
     @Override
-    public void finishBlock(String topic) {
-pending.reserve(RecordCompressor.PADDING_BYTES);
-BlockCompressor selected = pending.getLength() > BLOCK_BYTES ? BlockCompressor.LIBRARY : compressor;
+    public void finishBlock() {
         for (int start = 0; start < pending.getLength(); start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, pending.getLength() - start);
-            byte[] target = frame.reserve(Integer.BYTES + length + length / MAX_EXPANSION_DIVISOR + RecordCompressor.PADDING_BYTES); int compressedLength = selected.compressBlock(topic, new ByteSlice(pending.getArray(), start, length), target, frame.getLength() + Integer.BYTES);
+            byte[] target = frame.reserve(Integer.BYTES + compressor.maxCompressedLength(length));
+            int compressedLength =
+                    compressor.compress(pending.getArray(), start, length, target, frame.getLength() + Integer.BYTES);
             if (compressedLength < length) {
                 frame.writeInt(compressedLength);
                 frame.setLength(frame.getLength() + compressedLength);
@@ -68,6 +65,7 @@ BlockCompressor selected = pending.getLength() > BLOCK_BYTES ? BlockCompressor.L
 
     @Override
     public ByteSlice finishPayload() {
+        finishBlock();
         frame.writeInt(0);
         ByteSlice payload = frame.toSlice();
         frame.setLength(HEADER.length);

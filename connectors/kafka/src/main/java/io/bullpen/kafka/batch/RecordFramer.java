@@ -14,10 +14,8 @@ final class RecordFramer {
     /** A batch has at most 2^20 records of less than 2^27 bytes, so the two varints take 3 and 4 bytes at most. */
     private static final int MAX_FRAMING_BYTES = 10;
 
-    /** The size of a record with a null key and a null value. */
-static final int MIN_RECORD_BYTES = 7;
-
-static final int MAX_BATCH_BYTES = MIN_RECORD_BYTES << 20;
+    /** A record with a null key and a null value has 7 bytes, so a batch of this size has at most 2^20 records. */
+ static final int MAX_BATCH_BYTES = 7 << 20;
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;

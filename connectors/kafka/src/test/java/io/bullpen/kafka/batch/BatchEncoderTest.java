@@ -46,7 +46,7 @@ class BatchEncoderTest {
 
     @ParameterizedTest
     @CsvSource({"1, 5000", "50, 5000", "50, 150", "50, 3"})
-    void compressesNearlyAsWellAsTheStockClient(int runLength, int recordsPerChunk) {
+    void compressesAsWellAsTheStockClient(int runLength, int recordsPerChunk) {
         Random random = new Random(1);
         List<ByteBuffer> values = createValues(20_000, index -> {
             long key = Hashing.mixWord(1 + index / runLength % 20);
@@ -65,8 +65,7 @@ class BatchEncoderTest {
         List<Integer> batchSizes = encodeAndVerify(values, recordsPerChunk);
 
         assertThat(batchSizes).hasSize(1);
-        int uncompressedBytes = MemoryRecords.withRecords(Compression.NONE, records).sizeInBytes();
-assertThat(batchSizes.getFirst()).isLessThan(stockBytes + uncompressedBytes / 8);
+        assertThat(batchSizes.getFirst()).isLessThan(stockBytes + stockBytes / 50);
     }
 
     @Test
@@ -96,7 +95,7 @@ assertThat(batchSizes.getFirst()).isLessThan(stockBytes + uncompressedBytes / 8)
         List<ByteBuffer> decoded = new ArrayList<>();
         List<Integer> batchSizes = new ArrayList<>();
         try (BatchSet encoded =
-                new BatchEncoder(new PagePool(), CompressionType.LZ4, new AdaptiveCompressor(), 1000 << 10).encodeChunks(chunks)) {
+                new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10).encodeChunks(chunks)) {
             for (OutgoingBatch batch :
                     Objects.requireNonNull(encoded.getBatches().get(PARTITION))) {
                 batchSizes.add(batch.buffer().limit());
