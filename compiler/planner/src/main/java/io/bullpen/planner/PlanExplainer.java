@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 
 /** Describes the operators of one query in a shared plan, from its output down to the scans. */
 final class PlanExplainer {
-    private final StandingQuery query;
+    private static final double MIN_REPORTED_READER_SKEW = 1.5;
+
+private final StandingQuery query;
     private final StrategyChooser chooser;
     private final RowEstimator estimator;
     private final StreamStatistics statistics;
@@ -152,7 +154,7 @@ final class PlanExplainer {
 
     private Optional<String> findNote(PhysicalNode node) {
         return switch (node.operator()) {
-            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(node));
+            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(node) + describeDecoding(node));
             case PhysicalOperator.Exchange exchange
             when exchange.slicing() != null && exchange.slicing().column() == null && exchange.order() == null ->
                 Optional.of("reason: a few tasks read most rows, and the others take over their work");
@@ -179,7 +181,12 @@ final class PlanExplainer {
         };
     }
 
-    private Optional<String> describeRequirement(PhysicalNode node, List<Expression> keys, String order) {
+    private String describeDecoding(PhysicalNode scan) {
+double share = estimator.getOutput(scan).busiestShare();
+return statistics.sampledRowCount() > 0 && share * statistics.taskCount() > MIN_REPORTED_READER_SKEW
+? "; one task reads %d%% of the rows, and idle tasks of its worker help to decode a heavy partition's backlog".formatted(Math.round(100 * share)) : ""; }
+
+private Optional<String> describeRequirement(PhysicalNode node, List<Expression> keys, String order) {
         String grouping = keys.isEmpty() ? "one task" : "grouping by " + formatter.formatExpressions(keys);
         return Optional.of("requires: " + grouping + order + "; satisfied by " + describeInputs(node));
     }

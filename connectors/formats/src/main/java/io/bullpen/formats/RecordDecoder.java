@@ -158,7 +158,10 @@ public final class RecordDecoder {
         return lastRows.getRowCount(index);
     }
 
-    private RecordParser addMetadata(RecordParser valueParser) {
+    /** Returns the mean size of the values that the last call considered. */
+public int getMeanValueBytes() { return values.computeMeanLength(); }
+
+private RecordParser addMetadata(RecordParser valueParser) {
         return (source, start, end, row) -> {
             RecordCursor record = Objects.requireNonNull(cursor);
             if (parsedCount++ > 0) {

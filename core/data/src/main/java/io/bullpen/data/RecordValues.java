@@ -38,7 +38,9 @@ public final class RecordValues {
         }
     }
 
-    public byte[] getArray() {
+    public int computeMeanLength() { int sum = 0; for (int index = 0; index < count; index++) { sum += Math.max(lengths[index], 0); } return sum / count; }
+
+public byte[] getArray() {
         return array;
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import java.util.stream.IntStream;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -136,7 +137,9 @@ final class SimulatedPartition {
         return length < 0 ? null : ByteSlice.of(body.readBytes(length).copyBytes());
     }
 
-    private static final class Cursor implements RecordCursor {
+    private static final class Cursor implements RecordCursor { private static final int BATCH_RECORDS = 50;
+
+
         private final List<@Nullable Entry> entries;
         private final int endOffset;
         private int offset;
@@ -155,8 +158,9 @@ final class SimulatedPartition {
             return offset < endOffset;
         }
 
-        @Override
-        public long getOffset() {
+        @Override public List<Batch> listBatches() { return IntStream.iterate(offset + 1, start -> start < endOffset, start -> start + BATCH_RECORDS).mapToObj(start -> new Batch(start, () -> new Cursor(entries, start, Math.min(start + BATCH_RECORDS, endOffset)))).toList(); }
+
+@Override public long getOffset() {
             return offset;
         }
 

@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of fetched batches in place. {@link RecordFramer} shows their layout. */
 public final class BatchCursor implements RecordCursor {
-    private final Iterator<IncomingBatch> batches;
-    private final long startOffset;
+    private static final ThreadLocal<BatchDecompressor> THREAD_DECOMPRESSORS = ThreadLocal.withInitial(BatchDecompressor::new);
+
+private final List<IncomingBatch> batches;
     private final BatchDecompressor decompressor;
 
     private final ParsedRecords records;
 
-    private long baseOffset;
+    private long startOffset; private int nextBatchIndex; private long baseOffset;
     private long baseTimestampMillis;
     private boolean logAppendTime;
 
@@ -29,7 +30,7 @@ public final class BatchCursor implements RecordCursor {
 
     /** Skips the records below {@code startOffset}, which a broker returns as part of the first batch. */
     public BatchCursor(List<IncomingBatch> batches, long startOffset, BatchDecompressor decompressor) {
-        this.batches = batches.iterator();
+        this.batches = batches;
         this.startOffset = startOffset;
         this.decompressor = decompressor;
         records = new ParsedRecords(batches.isEmpty() ? 0 : RecordValues.CAPACITY);
@@ -40,8 +41,13 @@ public final class BatchCursor implements RecordCursor {
         return ++current < records.count || parseNextRecords();
     }
 
-    @Override
-    public long getOffset() {
+    @Override public boolean advanceTo(long offset) {
+startOffset = Math.max(startOffset, offset);
+return RecordCursor.super.advanceTo(offset); }
+
+@Override public List<Batch> listBatches() { return batches.stream().map(batch -> new Batch(batch.header().baseOffset(), () -> new BatchCursor(List.of(batch), 0, THREAD_DECOMPRESSORS.get()))).toList(); }
+
+@Override public long getOffset() {
         return baseOffset + records.offsetDeltas[current];
     }
 
@@ -127,10 +133,7 @@ public final class BatchCursor implements RecordCursor {
     private boolean parseNextRecords() {
         do {
             while (!records.parseRecords()) {
-                if (!batches.hasNext()) {
-                    return false;
-                }
-                openBatch(batches.next());
+                if (nextBatchIndex == batches.size()) { return false; } IncomingBatch batch = batches.get(nextBatchIndex++); if (batch.header().lastOffset() >= startOffset) { openBatch(batch); }
             }
             current = 0;
             while (current < records.count && getOffset() < startOffset) {

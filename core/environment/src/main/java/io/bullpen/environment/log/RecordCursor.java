@@ -1,5 +1,7 @@
 package io.bullpen.environment.log;
 
+import java.util.List;
+import java.util.function.Supplier;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
 import java.util.Objects;
@@ -11,8 +13,17 @@ public interface RecordCursor {
     /** The header in which a producer's heartbeat declares a watermark. It is the only header that the engine reads. */
     String HEARTBEAT_HEADER = "bullpen.watermark";
 
-    /** Moves to the next record, and returns false if there is none. */
+    /** {@code opener} returns a cursor for the calling thread, which is valid until that thread opens another. */
+record Batch(long firstOffset, Supplier<RecordCursor> opener) {}
+
+/** Moves to the next record, and returns false if there is none. */
     boolean advance();
+
+/** Is {@link #advance}, but skips the records below {@code offset}. */
+default boolean advanceTo(long offset) { while (advance()) { if (getOffset() >= offset) { return true; } } return false; }
+
+/** Returns the parts of all records that can be read independently, or nothing if they cannot be divided. */
+default List<Batch> listBatches() { return List.of(); }
 
     long getOffset();
 

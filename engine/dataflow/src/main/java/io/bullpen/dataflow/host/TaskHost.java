@@ -29,7 +29,10 @@ public interface TaskHost {
     /** Delivers messages between two tasks in order, unless the link fails. */
     void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
 
-    /** Sends a sample of the task's source rows to the leader. It may be lost. */
+    /** Runs {@code action} with low priority on the threads of this worker's other tasks in the generation of {@code task}. Any thread may call it. */
+void runInOtherTasks(TaskId task, Runnable action);
+
+/** Sends a sample of the task's source rows to the leader. It may be lost. */
     void reportSample(TaskId task, String table, SampleReport report);
 
     /** Reports that the task has stopped. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBuffer implements AutoCloseable {
     /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
-    static final int BYTES_PER_WEIGHT = 256;
+    private static final int BYTES_PER_WEIGHT = 256;
 
     /** Is below the capacity of a batch, because a step gathers the rows of each chunk that it covers only in part. */
     private static final int MAX_CHUNK_ROWS = 4096;
@@ -98,10 +98,7 @@ public final class RowBuffer implements AutoCloseable {
         } else if (row != openChunk.getRowCount()) {
             openChunk.moveRow(row);
         }
-        // The strings of a large record are in a dictionary whose capacity doubles.
-        int extraWeight = recordBytes / BYTES_PER_WEIGHT;
-        openChunk.acceptRow(timeNanos, sequence, fixedRowBytes + (extraWeight == 0 ? 0 : 2 * recordBytes));
-        weightSinceSample += 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
+        openChunk.acceptRow(timeNanos, sequence, getRowBytes(recordBytes)); weightSinceSample += getWeight(recordBytes);
         if (weightSinceSample >= sampleStride) {
             samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
             weightSinceSample = 0;
@@ -111,15 +108,17 @@ public final class RowBuffer implements AutoCloseable {
         }
     }
 
-    /** Keeps the next {@code count} decoded rows, which have consecutive sequences, no extra weight, and do not fill the chunk. */
-    void acceptRows(int count, long firstSequence) {
-        int firstSampledRow = openChunk.getRowCount() + sampleStride - weightSinceSample - 1;
-        openChunk.acceptRows(count, firstSequence, fixedRowBytes);
-        for (int row = firstSampledRow; row < openChunk.getRowCount(); row += sampleStride) {
-            samples.put(openChunk.getPosition(row), 1);
-        }
-        weightSinceSample = (weightSinceSample + count) % sampleStride;
+    /** Keeps the next {@code count} decoded rows, which have consecutive sequences. */
+void acceptRows(int count, long firstSequence, int meanRecordBytes) {
+    openChunk.acceptRows(count, firstSequence, getRowBytes(meanRecordBytes));
+    int weight = getWeight(meanRecordBytes);
+    weightSinceSample += count * weight;
+    while (weightSinceSample >= sampleStride) {
+        weightSinceSample -= sampleStride;
+        samples.merge(openChunk.getPosition(openChunk.getRowCount() - 1 - weightSinceSample / weight), 1, Integer::sum);
     }
+    if (openChunk.getRowCount() == chunkCapacity) { closeOpenChunk(); }
+}
 
     /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     public Position findLimit(int rowCount) {
@@ -192,7 +191,12 @@ public final class RowBuffer implements AutoCloseable {
         spilledRuns.forEach(SpilledRun::close);
     }
 
-    private void closeOpenChunk() {
+    /** The strings of a large record are in a dictionary whose capacity doubles. */
+private int getRowBytes(int recordBytes) { return fixedRowBytes + (recordBytes < BYTES_PER_WEIGHT ? 0 : 2 * recordBytes); }
+
+private static int getWeight(int recordBytes) { int extraWeight = recordBytes / BYTES_PER_WEIGHT; return 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR); }
+
+private void closeOpenChunk() {
         RowChunk full = openChunk;
         openChunk = allocateChunk();
         storeChunk(full);
@@ -201,11 +205,7 @@ public final class RowBuffer implements AutoCloseable {
     private RowChunk allocateChunk() {
         RowChunk chunk = freeChunks.isEmpty() ? new RowChunk(table) : freeChunks.removeLast();
         chunk.reset(chunkCapacity, openChunk);
-        for (Vector column : chunk.getColumns()) {
-            if (column.getType().kind() == TypeKind.VARCHAR && isFull(column.getDictionary())) {
-                column.setDictionary(new StringDictionary());
-            }
-        }
+        chunk.replaceDictionaries(this::isFull);
         return chunk;
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import java.util.function.Predicate;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -43,7 +44,9 @@ public final class RowChunk {
         minTimeNanos = Long.MAX_VALUE;
     }
 
-    public Vector[] getColumns() {
+    void replaceDictionaries(Predicate<StringDictionary> isFull) { for (Vector column : columns) { if (column.getType().kind() == TypeKind.VARCHAR && isFull.test(column.getDictionary())) { column.setDictionary(new StringDictionary()); } } }
+
+public Vector[] getColumns() {
         return columns;
     }
 

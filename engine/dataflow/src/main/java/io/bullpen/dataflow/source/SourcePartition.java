@@ -69,7 +69,10 @@ final class SourcePartition {
         return new SourcePoint(index, nextOffset, watermark.getNanos(), counts);
     }
 
-    ReadPosition getReadPosition() {
+    /** Returns the number of offsets that the last fetch left unread. */
+long getBacklog() { return endOffset - nextOffset; }
+
+ReadPosition getReadPosition() {
         return new ReadPosition(nextOffset, lastLeaderEpoch);
     }
 

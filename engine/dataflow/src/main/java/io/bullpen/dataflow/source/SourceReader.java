@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import java.util.concurrent.CompletableFuture;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -48,7 +49,10 @@ final class SourceReader {
 
     private static final int QUOTA_CHECK_MILLIS = 1000;
 
-    private final TaskContext context;
+    /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
+private static final int HEAVY_BACKLOG_DIVISOR = 16;
+
+private final TaskContext context;
     private final DataflowInput input;
     private final StreamEntry stream;
     private final TaskSink sink;
@@ -61,7 +65,7 @@ final class SourceReader {
     private final RowSampler sampler;
     private final SequenceLayout sequences;
     private final QuotaBackoff catchUpBackoff;
-    private @Nullable LogReader reader;
+    private final SharedDecoding sharedDecoding; private @Nullable LogReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -75,6 +79,9 @@ final class SourceReader {
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
+/** The partition of the current fetch whose decoding is shared. */
+private @Nullable SourcePartition heavyPartition;
+
     SourceReader(
             TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink, Runnable progressListener) {
         this.context = context;
@@ -82,7 +89,7 @@ final class SourceReader {
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
-        classifier = new RecordClassifier(stream);
+        classifier = new RecordClassifier(stream); sharedDecoding = new SharedDecoding(stream, context.getSettings().maxFetchBytes());
         sequences = SequenceLayout.of(stream.table());
         sideOutputs = new SideOutputs(context, input, stream, sink);
         inheritPositions(context.generation().recovery());
@@ -134,6 +141,8 @@ final class SourceReader {
         SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
         if (!history.equals(classifier.getHistory())) {
             classifier.setHistory(history);
+// Other tasks decode the current fetch with the old history.
+heavyPartition = null;
             partitions.forEach(partition -> partition.awaitSchemas(List.of()));
         }
         Runnable released = heldFetch;
@@ -195,17 +204,26 @@ final class SourceReader {
             unconfirmedPositions = null;
             return;
         }
-        int maxBytes = Math.max(1, context.getSettings().maxFetchBytes() / partitions.size());
+        heavyPartition = findHeavyPartition(selected);
         List<PartitionFetch> requests = selected.stream()
-                .map(partition -> createFetch(partition, partition.getReadPosition(), maxBytes))
+                .map(partition -> createFetch(partition, partition.getReadPosition(), Math.max(1, context.getSettings().maxFetchBytes() / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
                 .toList();
 
-        context.scope()
-                .whenDone(
-                        getReader().fetch(requests, FETCH_WAIT_MILLIS),
-                        results -> onFetched(selected, results),
-                        this::onFetchFailure);
-    }
+        CompletableFuture<List<FetchedRecords>> fetch = getReader().fetch(requests, FETCH_WAIT_MILLIS);
+context.scope().whenDone(heavyPartition == null ? fetch : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)), results -> onFetched(selected, results), this::onFetchFailure); }
+
+/** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
+private @Nullable SourcePartition findHeavyPartition(List<SourcePartition> selected) {
+if (!context.dataflow().primary() || stream.table().hasArrays()) { return null; }
+long minBacklog = Math.max(partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2, context.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
+return selected.stream().filter(partition -> partition.getBacklog() > minBacklog).findFirst().orElse(null); }
+
+/** Offers the records at {@code resultIndex} to the other threads as soon as they arrive, because this one may be busy. */
+private CompletableFuture<List<FetchedRecords>> shareDecoding(CompletableFuture<List<FetchedRecords>> fetch, int partition, int resultIndex) {
+SchemaHistory history = classifier.getHistory();
+return fetch.thenApply(results -> {
+if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) { context.host().runInOtherTasks(context.id(), sharedDecoding::decodeBatches); }
+return results; }); }
 
     private long findHorizonNanos() {
         long horizonNanos =
@@ -281,8 +299,7 @@ final class SourceReader {
             FetchedRecords fetched = results.get(index);
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
-            consumeRecords(selected.get(index), fetched, maxBytes / selected.size());
-        }
+            consumeRecords(selected.get(index), fetched, maxBytes / (selected.get(index).equals(heavyPartition) ? Math.min(2, selected.size()) : selected.size())); } sharedDecoding.finishFetch();
         buffer.spillIfFull();
         context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
         sink.flush();
@@ -305,7 +322,7 @@ final class SourceReader {
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
-        while (!partition.isAwaitingCatalog() && record.advance()) {
+        long nextOffset = start.offset(); while (!partition.isAwaitingCatalog() && record.advanceTo(partition.equals(heavyPartition) ? acceptSharedRuns(partition, nextOffset) : nextOffset)) {
             if (consumedBytes > maxBytes) {
                 consumed = fetched.truncateAt(record.getOffset());
                 break;
@@ -319,9 +336,8 @@ final class SourceReader {
             int maxCount =
                     Math.clamp(BUFFER_CHECK_BYTES / Math.max(1, record.getValueLength()), 1, buffer.getFreeRowCount());
             int count = classifier.decodeRecords(partition.getIndex(), record, maxCount, columns, firstRow);
-            RecordCounts counts = consumeDecodedRecords(partition, record, columns, firstRow, count);
-            partition.addCounts(counts);
-            context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
+            addCounts(partition, consumeDecodedRecords(partition, record, columns, firstRow, count));
+nextOffset = record.getOffset() + 1;
         }
         consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
@@ -339,7 +355,7 @@ final class SourceReader {
             SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
         Position restored = context.getCheckpoint().position();
         PartitionWatermark watermark = partition.getWatermark();
-        int acceptedCount = acceptPunctualRecords(partition, record, columns, firstRow, count - 1);
+        int acceptedCount = acceptOrdinaryRecords(partition, record, columns, firstRow, count - 1);
         int lateCount = 0;
         int rejectedCount = 0;
 
@@ -379,32 +395,54 @@ final class SourceReader {
         return new RecordCounts(acceptedCount, lateCount, rejectedCount);
     }
 
-    /**
-     * Accepts at most {@code maxCount} leading records to which no special rule applies, in loops over their columns.
-     * Returns their number, and leaves the cursor at the next record.
-     */
-    private int acceptPunctualRecords(
-            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-        if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
-            return 0;
-        }
-        long[] times = columns[stream.table().timeColumnIndex()].getWords();
-        long firstOffset = record.getOffset();
-        int firstValueOffset = record.getValueOffset();
-        int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
-        int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, ordinaryCount);
-        record.rewind(ordinaryCount - count);
+    /** Accepts up to {@code maxCount} leading records together. Returns their number, and leaves the cursor after them. */
+private int acceptOrdinaryRecords(SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+    int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
+    int count = acceptPunctualRows(partition, record.getOffset(), columns, ordinaryCount, classifier.getMeanValueBytes());
+    if (count > 0) {
         classifier.skipRecords(count);
-        long maxTimeNanos = maxFetchedTimeNanos;
-        for (int index = 0; index < count; index++) {
-            maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
-        }
-        maxFetchedTimeNanos = maxTimeNanos;
-        sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
-        buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset));
-        consumedBytes += record.getValueOffset() - firstValueOffset;
-        return count;
+        record.advanceTo(record.getOffset() + count);
     }
+    return count;
+}
+
+/** Accepts what other threads have decoded from {@code firstOffset} on, and returns the offset after that. */
+private long acceptSharedRuns(SourcePartition partition, long firstOffset) {
+    long offset = firstOffset;
+    for (RunDecoder.Run run = sharedDecoding.findRun(offset); run != null; ) {
+        int firstRow = (int) (offset - run.firstOffset());
+        int copiedCount = Math.min(run.recordCount() - firstRow, buffer.getFreeRowCount());
+        Vector[] columns = buffer.beginDecoding();
+        run.copyRows(firstRow, copiedCount, columns, buffer.getFirstDecodedRow());
+        int count = acceptPunctualRows(partition, offset, columns, copiedCount, run.meanValueBytes());
+        addCounts(partition, new RecordCounts(count, 0, 0));
+        context.addToMetric(TaskMetric.SHARED_RECORDS, count);
+        offset += count;
+        run = count == copiedCount ? sharedDecoding.findRun(offset) : null;
+    }
+    return offset;
+}
+
+/** Accepts the buffer's next decoded rows, which are of ordinary records, until a special rule applies to one. */
+private int acceptPunctualRows(SourcePartition partition, long firstOffset, Vector[] columns, int maxCount, int meanValueBytes) {
+    if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
+        return 0;
+    }
+    int firstRow = buffer.getFirstDecodedRow();
+    long[] times = columns[stream.table().timeColumnIndex()].getWords();
+    int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, maxCount);
+    long maxTimeNanos = maxFetchedTimeNanos;
+    for (int index = 0; index < count; index++) {
+        maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
+    }
+    maxFetchedTimeNanos = maxTimeNanos;
+    sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
+    buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset), meanValueBytes);
+    consumedBytes += (long) count * meanValueBytes;
+    return count;
+}
+
+private void addCounts(SourcePartition partition, RecordCounts counts) { partition.addCounts(counts);  context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted()); }
 
     private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
         long[] times = columns[stream.table().timeColumnIndex()].getWords();

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.PriorityScheduler;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class TaskThreads {
     private final List<List<PriorityScheduler>> threadsBySlot;
-    private final Map<TaskId, PriorityScheduler> threadsByTask = new HashMap<>();
+    private final Map<TaskId, PriorityScheduler> threadsByTask = new ConcurrentHashMap<>();
 
     /** {@code threadFactory} takes the name of a thread. */
     TaskThreads(int slotCount, Function<String, Scheduler> threadFactory) {
@@ -39,7 +40,10 @@ final class TaskThreads {
                 task, _ -> generation.active() ? Collections.max(threads, load) : Collections.min(threads, load));
     }
 
-    void releaseThread(TaskId task) {
+    /** Any thread may call this method. */
+void runInOtherTasks(TaskId task, Runnable action) { threadsByTask.forEach((other, thread) -> { if (other.index() != task.index() && other.equals(task.withIndex(other.index()))) { thread.getBackground().execute(action); } }); }
+
+void releaseThread(TaskId task) {
         threadsByTask.remove(task);
     }
 }

@@ -351,8 +351,9 @@ public final class Worker implements AutoCloseable {
             }
         }
 
-        @Override
-        public void reportSample(TaskId task, String table, SampleReport report) {
+        @Override public void runInOtherTasks(TaskId task, Runnable action) { taskThreads.runInOtherTasks(task, action); }
+
+@Override public void reportSample(TaskId task, String table, SampleReport report) {
             LeaderEntry leader = catalogLog.getCatalog().leader();
             if (leader != null) {
                 environment.sendMessage(
