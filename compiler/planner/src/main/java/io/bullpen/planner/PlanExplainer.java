@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 final class PlanExplainer {
     private static final double MIN_REPORTED_READER_SKEW = 1.5;
 
-private final StandingQuery query;
+    private final StandingQuery query;
     private final StrategyChooser chooser;
     private final RowEstimator estimator;
     private final StreamStatistics statistics;
@@ -154,7 +154,8 @@ private final StandingQuery query;
 
     private Optional<String> findNote(PhysicalNode node) {
         return switch (node.operator()) {
-            case PhysicalOperator.Scan _ -> Optional.of("provides: " + describeDistribution(node) + describeDecoding(node));
+            case PhysicalOperator.Scan _ ->
+                Optional.of("provides: " + describeDistribution(node) + describeDecoding(node));
             case PhysicalOperator.Exchange exchange
             when exchange.slicing() != null && exchange.slicing().column() == null && exchange.order() == null ->
                 Optional.of("reason: a few tasks read most rows, and the others take over their work");
@@ -182,11 +183,14 @@ private final StandingQuery query;
     }
 
     private String describeDecoding(PhysicalNode scan) {
-double share = estimator.getOutput(scan).busiestShare();
-return statistics.sampledRowCount() > 0 && share * statistics.taskCount() > MIN_REPORTED_READER_SKEW
-? "; one task reads %d%% of the rows, and idle tasks of its worker help to decode a heavy partition's backlog".formatted(Math.round(100 * share)) : ""; }
+        double share = estimator.getOutput(scan).busiestShare();
+        return statistics.sampledRowCount() > 0 && share * statistics.taskCount() > MIN_REPORTED_READER_SKEW
+                ? "; one task reads %d%% of the rows, and idle tasks of its worker help to decode a heavy partition's backlog"
+                        .formatted(Math.round(100 * share))
+                : "";
+    }
 
-private Optional<String> describeRequirement(PhysicalNode node, List<Expression> keys, String order) {
+    private Optional<String> describeRequirement(PhysicalNode node, List<Expression> keys, String order) {
         String grouping = keys.isEmpty() ? "one task" : "grouping by " + formatter.formatExpressions(keys);
         return Optional.of("requires: " + grouping + order + "; satisfied by " + describeInputs(node));
     }

@@ -63,11 +63,14 @@ class SampledPlanningTest {
         assertThat(chooseStrategy(SUM_BY_NAME, correlated)).isEqualTo(Strategy.TWO_PHASE);
     }
 
-    @Test void explainsSharedDecodingOnlyForAHeavyReader() {
-assertThat(explainWithReaders(partition -> 0)).contains("one task reads 100% of the rows, and idle tasks");
-assertThat(explainWithReaders(partition -> partition)).doesNotContain("one task reads"); }
+    @Test
+    void explainsSharedDecodingOnlyForAHeavyReader() {
+        assertThat(explainWithReaders(partition -> 0)).contains("one task reads 100% of the rows, and idle tasks");
+        assertThat(explainWithReaders(partition -> partition)).doesNotContain("one task reads");
+    }
 
-@Test void treatsExistingExchangeAsFree() {
+    @Test
+    void treatsExistingExchangeAsFree() {
         StandingQuery running = createQuery(FRAME_BY_NAME, Strategy.KEY);
 
         assertThat(chooseStrategy(SUM_BY_NAME, sampleStream(1_000_000, _ -> random.nextInt(1000)), running))
@@ -184,10 +187,14 @@ assertThat(explainWithReaders(partition -> partition)).doesNotContain("one task 
     }
 
     private String explainWithReaders(IntUnaryOperator readerOfPartition) {
-StreamStatistics statistics = sampleStream(1_000_000, _ -> 0, TASK_COUNT, readerOfPartition);
-return Planner.explainQuery(createQuery(SUM_BY_NAME, Strategy.KEY), new PlanningContext(TestStream.TABLE, List.of(), PlanChoices.NONE, statistics), Map.of()); }
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> 0, TASK_COUNT, readerOfPartition);
+        return Planner.explainQuery(
+                createQuery(SUM_BY_NAME, Strategy.KEY),
+                new PlanningContext(TestStream.TABLE, List.of(), PlanChoices.NONE, statistics),
+                Map.of());
+    }
 
-private StreamStatistics sampleStream(int rowsPerSecond, IntUnaryOperator drawKeyInPartition) {
+    private StreamStatistics sampleStream(int rowsPerSecond, IntUnaryOperator drawKeyInPartition) {
         return sampleStream(rowsPerSecond, drawKeyInPartition, TASK_COUNT, partition -> partition);
     }
 

@@ -159,9 +159,11 @@ public final class RecordDecoder {
     }
 
     /** Returns the mean size of the values that the last call considered. */
-public int getMeanValueBytes() { return values.computeMeanLength(); }
+    public int getMeanValueBytes() {
+        return values.computeMeanLength();
+    }
 
-private RecordParser addMetadata(RecordParser valueParser) {
+    private RecordParser addMetadata(RecordParser valueParser) {
         return (source, start, end, row) -> {
             RecordCursor record = Objects.requireNonNull(cursor);
             if (parsedCount++ > 0) {

@@ -38,9 +38,15 @@ public final class RecordValues {
         }
     }
 
-    public int computeMeanLength() { int sum = 0; for (int index = 0; index < count; index++) { sum += Math.max(lengths[index], 0); } return sum / count; }
+    public int computeMeanLength() {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += Math.max(lengths[index], 0);
+        }
+        return sum / count;
+    }
 
-public byte[] getArray() {
+    public byte[] getArray() {
         return array;
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.simulation;
 
-import java.util.stream.IntStream;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
@@ -137,8 +137,8 @@ final class SimulatedPartition {
         return length < 0 ? null : ByteSlice.of(body.readBytes(length).copyBytes());
     }
 
-    private static final class Cursor implements RecordCursor { private static final int BATCH_RECORDS = 50;
-
+    private static final class Cursor implements RecordCursor {
+        private static final int BATCH_RECORDS = 50;
 
         private final List<@Nullable Entry> entries;
         private final int endOffset;
@@ -158,9 +158,16 @@ final class SimulatedPartition {
             return offset < endOffset;
         }
 
-        @Override public List<Batch> listBatches() { return IntStream.iterate(offset + 1, start -> start < endOffset, start -> start + BATCH_RECORDS).mapToObj(start -> new Batch(start, () -> new Cursor(entries, start, Math.min(start + BATCH_RECORDS, endOffset)))).toList(); }
+        @Override
+        public List<Batch> listBatches() {
+            return IntStream.iterate(offset + 1, start -> start < endOffset, start -> start + BATCH_RECORDS)
+                    .mapToObj(start -> new Batch(
+                            start, () -> new Cursor(entries, start, Math.min(start + BATCH_RECORDS, endOffset))))
+                    .toList();
+        }
 
-@Override public long getOffset() {
+        @Override
+        public long getOffset() {
             return offset;
         }
 

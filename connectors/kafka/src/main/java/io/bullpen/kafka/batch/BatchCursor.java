@@ -4,7 +4,6 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.RecordCursor;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,14 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of fetched batches in place. {@link RecordFramer} shows their layout. */
 public final class BatchCursor implements RecordCursor {
-    private static final ThreadLocal<BatchDecompressor> THREAD_DECOMPRESSORS = ThreadLocal.withInitial(BatchDecompressor::new);
+    private static final ThreadLocal<BatchDecompressor> THREAD_DECOMPRESSORS =
+            ThreadLocal.withInitial(BatchDecompressor::new);
 
-private final List<IncomingBatch> batches;
+    private final List<IncomingBatch> batches;
     private final BatchDecompressor decompressor;
 
     private final ParsedRecords records;
 
-    private long startOffset; private int nextBatchIndex; private long baseOffset;
+    private long startOffset;
+    private int nextBatchIndex;
+    private long baseOffset;
     private long baseTimestampMillis;
     private boolean logAppendTime;
 
@@ -41,13 +43,23 @@ private final List<IncomingBatch> batches;
         return ++current < records.count || parseNextRecords();
     }
 
-    @Override public boolean advanceTo(long offset) {
-startOffset = Math.max(startOffset, offset);
-return RecordCursor.super.advanceTo(offset); }
+    @Override
+    public boolean advanceTo(long offset) {
+        startOffset = Math.max(startOffset, offset);
+        return RecordCursor.super.advanceTo(offset);
+    }
 
-@Override public List<Batch> listBatches() { return batches.stream().map(batch -> new Batch(batch.header().baseOffset(), () -> new BatchCursor(List.of(batch), 0, THREAD_DECOMPRESSORS.get()))).toList(); }
+    @Override
+    public List<Batch> listBatches() {
+        return batches.stream()
+                .map(batch -> new Batch(
+                        batch.header().baseOffset(),
+                        () -> new BatchCursor(List.of(batch), 0, THREAD_DECOMPRESSORS.get())))
+                .toList();
+    }
 
-@Override public long getOffset() {
+    @Override
+    public long getOffset() {
         return baseOffset + records.offsetDeltas[current];
     }
 
@@ -133,7 +145,13 @@ return RecordCursor.super.advanceTo(offset); }
     private boolean parseNextRecords() {
         do {
             while (!records.parseRecords()) {
-                if (nextBatchIndex == batches.size()) { return false; } IncomingBatch batch = batches.get(nextBatchIndex++); if (batch.header().lastOffset() >= startOffset) { openBatch(batch); }
+                if (nextBatchIndex == batches.size()) {
+                    return false;
+                }
+                IncomingBatch batch = batches.get(nextBatchIndex++);
+                if (batch.header().lastOffset() >= startOffset) {
+                    openBatch(batch);
+                }
             }
             current = 0;
             while (current < records.count && getOffset() < startOffset) {

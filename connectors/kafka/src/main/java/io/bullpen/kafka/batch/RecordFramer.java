@@ -15,7 +15,7 @@ final class RecordFramer {
     private static final int MAX_FRAMING_BYTES = 10;
 
     /** A record with a null key and a null value has 7 bytes, so a batch of this size has at most 2^20 records. */
- static final int MAX_BATCH_BYTES = 7 << 20;
+    static final int MAX_BATCH_BYTES = 7 << 20;
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;
@@ -57,7 +57,8 @@ final class RecordFramer {
                 break;
             }
             next = putPreamble(bytes, next, bodyBytes, offsetDelta++);
-            next = ByteWriter.copyPadded(source, index + Integer.BYTES, bytes, next, bodyBytes); index += Integer.BYTES + bodyBytes;
+            next = ByteWriter.copyPadded(source, index + Integer.BYTES, bytes, next, bodyBytes);
+            index += Integer.BYTES + bodyBytes;
             bytes[next++] = 0;
         }
         recordCount = offsetDelta;
@@ -70,9 +71,9 @@ final class RecordFramer {
     private static int putPreamble(byte[] target, int index, int bodyBytes, int offsetDelta) {
         int offsetDeltaBytes = offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
         int next = ByteWriter.putVarint(target, index, (long) FIXED_FIELD_BYTES + offsetDeltaBytes + bodyBytes);
-long groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
-long continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
-ByteWriter.putLong(target, next, (groups | continuationBits) << Short.SIZE);
-return next + Short.BYTES + offsetDeltaBytes;
+        long groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
+        long continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
+        ByteWriter.putLong(target, next, (groups | continuationBits) << Short.SIZE);
+        return next + Short.BYTES + offsetDeltaBytes;
     }
 }

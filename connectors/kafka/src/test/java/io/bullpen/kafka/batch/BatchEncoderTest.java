@@ -1,7 +1,5 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.environment.log.RecordCursor;
-import org.apache.kafka.common.message.FetchResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -10,6 +8,7 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Hashing;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RecordCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -81,30 +81,40 @@ class BatchEncoderTest {
         assertThat(encodeAndVerify(values, 1000)).hasSizeGreaterThan(2);
     }
 
-    @Test void writesBatchesThatACursorSkipsOrReadsSeparately() {
-int batchRecordCount = 600;
-RecordChunk chunk = createChunk(createValues(batchRecordCount, index -> ByteBuffer.allocate(4).putInt(index)));
-ByteBuffer log = ByteBuffer.allocate(1 << 16);
-for (long baseOffset = 0; baseOffset < 3 * batchRecordCount; baseOffset += batchRecordCount) {
-  try (BatchSet encoded = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20).encodeChunks(List.of(chunk))) {
-    log.put(encoded.getBatches().get(PARTITION).getFirst().sealRecords(new ProducerIdentity(null, 1, (short) 0, false), 0).buffer().putLong(0, baseOffset));
-  }
-}
-var response = new FetchResponseData.PartitionData().setRecords(MemoryRecords.readableRecords(log.flip()));
-RecordCursor cursor = new BatchCursor(CommittedBatches.parseResponse(response, 0).batches(), 0, new BatchDecompressor());
+    @Test
+    void writesBatchesThatACursorSkipsOrReadsSeparately() {
+        int batchRecordCount = 600;
+        RecordChunk chunk = createChunk(
+                createValues(batchRecordCount, index -> ByteBuffer.allocate(4).putInt(index)));
+        ByteBuffer log = ByteBuffer.allocate(1 << 16);
+        for (long baseOffset = 0; baseOffset < 3 * batchRecordCount; baseOffset += batchRecordCount) {
+            try (BatchSet encoded =
+                    new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20).encodeChunks(List.of(chunk))) {
+                log.put(encoded.getBatches()
+                        .get(PARTITION)
+                        .getFirst()
+                        .sealRecords(new ProducerIdentity(null, 1, (short) 0, false), 0)
+                        .buffer()
+                        .putLong(0, baseOffset));
+            }
+        }
+        var response = new FetchResponseData.PartitionData().setRecords(MemoryRecords.readableRecords(log.flip()));
+        RecordCursor cursor =
+                new BatchCursor(CommittedBatches.parseResponse(response, 0).batches(), 0, new BatchDecompressor());
 
-assertThat(cursor.listBatches()).map(RecordCursor.Batch::firstOffset).containsExactly(0L, 600L, 1200L);
-RecordCursor middle = cursor.listBatches().get(1).opener().get();
-assertThat(middle.advanceTo(1199)).isTrue();
-assertThat(middle.advance()).isFalse();
-for (int offset : List.of(3, 4, 300, 1500)) {
-  assertThat(cursor.advanceTo(offset)).isTrue();
-  assertThat(cursor.getOffset()).isEqualTo(offset);
-  assertThat(ByteBuffer.wrap(cursor.getValue().copyBytes()).getInt()).isEqualTo(offset % batchRecordCount);
-}
-assertThat(cursor.advanceTo(1800)).isFalse(); }
+        assertThat(cursor.listBatches()).map(RecordCursor.Batch::firstOffset).containsExactly(0L, 600L, 1200L);
+        RecordCursor middle = cursor.listBatches().get(1).opener().get();
+        assertThat(middle.advanceTo(1199)).isTrue();
+        assertThat(middle.advance()).isFalse();
+        for (int offset : List.of(3, 4, 300, 1500)) {
+            assertThat(cursor.advanceTo(offset)).isTrue();
+            assertThat(cursor.getOffset()).isEqualTo(offset);
+            assertThat(ByteBuffer.wrap(cursor.getValue().copyBytes()).getInt()).isEqualTo(offset % batchRecordCount);
+        }
+        assertThat(cursor.advanceTo(1800)).isFalse();
+    }
 
-private static List<ByteBuffer> createValues(int count, IntFunction<ByteBuffer> factory) {
+    private static List<ByteBuffer> createValues(int count, IntFunction<ByteBuffer> factory) {
         return IntStream.range(0, count)
                 .mapToObj(factory)
                 .map(ByteBuffer::clear)

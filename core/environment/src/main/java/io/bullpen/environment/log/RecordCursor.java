@@ -1,11 +1,11 @@
 package io.bullpen.environment.log;
 
-import java.util.List;
-import java.util.function.Supplier;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over records in offset order. The bytes of a record are valid until the cursor advances. */
@@ -14,16 +14,25 @@ public interface RecordCursor {
     String HEARTBEAT_HEADER = "bullpen.watermark";
 
     /** {@code opener} returns a cursor for the calling thread, which is valid until that thread opens another. */
-record Batch(long firstOffset, Supplier<RecordCursor> opener) {}
+    record Batch(long firstOffset, Supplier<RecordCursor> opener) {}
 
-/** Moves to the next record, and returns false if there is none. */
+    /** Moves to the next record, and returns false if there is none. */
     boolean advance();
 
-/** Is {@link #advance}, but skips the records below {@code offset}. */
-default boolean advanceTo(long offset) { while (advance()) { if (getOffset() >= offset) { return true; } } return false; }
+    /** Is {@link #advance}, but skips the records below {@code offset}. */
+    default boolean advanceTo(long offset) {
+        while (advance()) {
+            if (getOffset() >= offset) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Returns the parts of all records that can be read independently, or nothing if they cannot be divided. */
-default List<Batch> listBatches() { return List.of(); }
+    /** Returns the parts of all records that can be read independently, or nothing if they cannot be divided. */
+    default List<Batch> listBatches() {
+        return List.of();
+    }
 
     long getOffset();
 

@@ -30,9 +30,9 @@ public interface TaskHost {
     void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
 
     /** Runs {@code action} with low priority on the threads of this worker's other tasks in the generation of {@code task}. Any thread may call it. */
-void runInOtherTasks(TaskId task, Runnable action);
+    void runInOtherTasks(TaskId task, Runnable action);
 
-/** Sends a sample of the task's source rows to the leader. It may be lost. */
+    /** Sends a sample of the task's source rows to the leader. It may be lost. */
     void reportSample(TaskId task, String table, SampleReport report);
 
     /** Reports that the task has stopped. */

@@ -5,8 +5,8 @@ public enum TaskMetric {
     ACCEPTED_RECORDS,
     LATE_RECORDS,
     REJECTED_RECORDS,
-/** The accepted records that another task decoded. */
-SHARED_RECORDS,
+    /** The accepted records that another task decoded. */
+    SHARED_RECORDS,
     /** The input rows of frames, windows and result encoders, once per operator. */
     COMPUTED_ROWS,
     OUTPUT_ROWS,

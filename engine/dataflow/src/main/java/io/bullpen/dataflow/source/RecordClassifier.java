@@ -23,9 +23,9 @@ public final class RecordClassifier {
     public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
     public static final int MAX_VALUE_BYTES = RecordDecoder.MAX_VALUE_BYTES;
     /** Up to this size, the mean size of some records may stand for each of them. */
-static final int MAX_ORDINARY_BYTES = 2048;
+    static final int MAX_ORDINARY_BYTES = 2048;
 
-private static final int MAX_REQUESTED_SCHEMAS = 16;
+    private static final int MAX_REQUESTED_SCHEMAS = 16;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final StreamTable table;
@@ -165,23 +165,28 @@ private static final int MAX_REQUESTED_SCHEMAS = 16;
      * Counts the leading decoded records, up to {@code maxCount}, of which each is a small {@code ROW} of one row, whose
      * time is not capped and whose offset follows its predecessor's. Leaves the cursor where it was.
      */
-int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-    int validCount = hasArrays || hasLateSchema ? 0 : countValidRows(partition, columns, firstRow, maxCount);
-    long[] times = columns[timeColumnIndex].getWords();
-    long firstOffset = record.getOffset();
-    long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
-    int count = 0;
-    while (count < validCount && Integer.compareUnsigned(record.getValueLength(), MAX_ORDINARY_BYTES) <= 0
+    int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+        int validCount = hasArrays || hasLateSchema ? 0 : countValidRows(partition, columns, firstRow, maxCount);
+        long[] times = columns[timeColumnIndex].getWords();
+        long firstOffset = record.getOffset();
+        long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
+        int count = 0;
+        while (count < validCount
+                && Integer.compareUnsigned(record.getValueLength(), MAX_ORDINARY_BYTES) <= 0
                 && record.getOffset() == firstOffset + count
                 && (!usesLogTimestamp || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos)) {
-        if (++count < validCount) { record.advance(); }
+            if (++count < validCount) {
+                record.advance();
+            }
+        }
+        record.rewind(Math.clamp(validCount - 1L, 0, count));
+        return count;
     }
-    record.rewind(Math.clamp(validCount - 1L, 0, count));
-    return count;
-}
 
-/** Estimates the mean size of the ordinary values of the last {@link #decodeRecords}. */
-int getMeanValueBytes() { return Math.min(decoder.getMeanValueBytes(), MAX_ORDINARY_BYTES); }
+    /** Estimates the mean size of the ordinary values of the last {@link #decodeRecords}. */
+    int getMeanValueBytes() {
+        return Math.min(decoder.getMeanValueBytes(), MAX_ORDINARY_BYTES);
+    }
 
     /** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */
     void skipRecords(int count) {

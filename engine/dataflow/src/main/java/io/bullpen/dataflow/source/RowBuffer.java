@@ -98,7 +98,8 @@ public final class RowBuffer implements AutoCloseable {
         } else if (row != openChunk.getRowCount()) {
             openChunk.moveRow(row);
         }
-        openChunk.acceptRow(timeNanos, sequence, getRowBytes(recordBytes)); weightSinceSample += getWeight(recordBytes);
+        openChunk.acceptRow(timeNanos, sequence, getRowBytes(recordBytes));
+        weightSinceSample += getWeight(recordBytes);
         if (weightSinceSample >= sampleStride) {
             samples.put(new Position(timeNanos, sequence), weightSinceSample / sampleStride);
             weightSinceSample = 0;
@@ -109,16 +110,19 @@ public final class RowBuffer implements AutoCloseable {
     }
 
     /** Keeps the next {@code count} decoded rows, which have consecutive sequences. */
-void acceptRows(int count, long firstSequence, int meanRecordBytes) {
-    openChunk.acceptRows(count, firstSequence, getRowBytes(meanRecordBytes));
-    int weight = getWeight(meanRecordBytes);
-    weightSinceSample += count * weight;
-    while (weightSinceSample >= sampleStride) {
-        weightSinceSample -= sampleStride;
-        samples.merge(openChunk.getPosition(openChunk.getRowCount() - 1 - weightSinceSample / weight), 1, Integer::sum);
+    void acceptRows(int count, long firstSequence, int meanRecordBytes) {
+        openChunk.acceptRows(count, firstSequence, getRowBytes(meanRecordBytes));
+        int weight = getWeight(meanRecordBytes);
+        weightSinceSample += count * weight;
+        while (weightSinceSample >= sampleStride) {
+            weightSinceSample -= sampleStride;
+            samples.merge(
+                    openChunk.getPosition(openChunk.getRowCount() - 1 - weightSinceSample / weight), 1, Integer::sum);
+        }
+        if (openChunk.getRowCount() == chunkCapacity) {
+            closeOpenChunk();
+        }
     }
-    if (openChunk.getRowCount() == chunkCapacity) { closeOpenChunk(); }
-}
 
     /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     public Position findLimit(int rowCount) {
@@ -192,11 +196,16 @@ void acceptRows(int count, long firstSequence, int meanRecordBytes) {
     }
 
     /** The strings of a large record are in a dictionary whose capacity doubles. */
-private int getRowBytes(int recordBytes) { return fixedRowBytes + (recordBytes < BYTES_PER_WEIGHT ? 0 : 2 * recordBytes); }
+    private int getRowBytes(int recordBytes) {
+        return fixedRowBytes + (recordBytes < BYTES_PER_WEIGHT ? 0 : 2 * recordBytes);
+    }
 
-private static int getWeight(int recordBytes) { int extraWeight = recordBytes / BYTES_PER_WEIGHT; return 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR); }
+    private static int getWeight(int recordBytes) {
+        int extraWeight = recordBytes / BYTES_PER_WEIGHT;
+        return 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
+    }
 
-private void closeOpenChunk() {
+    private void closeOpenChunk() {
         RowChunk full = openChunk;
         openChunk = allocateChunk();
         storeChunk(full);

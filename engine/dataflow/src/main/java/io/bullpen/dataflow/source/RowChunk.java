@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import java.util.function.Predicate;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -9,6 +8,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
@@ -44,9 +44,15 @@ public final class RowChunk {
         minTimeNanos = Long.MAX_VALUE;
     }
 
-    void replaceDictionaries(Predicate<StringDictionary> isFull) { for (Vector column : columns) { if (column.getType().kind() == TypeKind.VARCHAR && isFull.test(column.getDictionary())) { column.setDictionary(new StringDictionary()); } } }
+    void replaceDictionaries(Predicate<StringDictionary> isFull) {
+        for (Vector column : columns) {
+            if (column.getType().kind() == TypeKind.VARCHAR && isFull.test(column.getDictionary())) {
+                column.setDictionary(new StringDictionary());
+            }
+        }
+    }
 
-public Vector[] getColumns() {
+    public Vector[] getColumns() {
         return columns;
     }
 

@@ -1,19 +1,20 @@
 package io.bullpen.dataflow.source;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import io.bullpen.data.Vector;
-import io.bullpen.data.TypeKind;
 import io.bullpen.catalog.StreamEntry;
-import java.util.ArrayList;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import io.bullpen.environment.log.RecordCursor;
-import java.util.Arrays;
-import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.data.RecordValues;
+
 /**
  * Decodes record batches for a reader, on another task's thread. It has dictionaries of its own, so the reader uses its
  * runs only while no thread decodes.
@@ -35,7 +36,9 @@ final class RunDecoder {
                 Vector target = targets[index];
                 copyValues(columns[index], firstRow, count, target, firstTargetRow);
                 if (target.getType().kind() == TypeKind.VARCHAR) {
-                    decoder.codeMaps.get(index).translateCodes(columns[index].getDictionary(), target, firstTargetRow, count);
+                    decoder.codeMaps
+                            .get(index)
+                            .translateCodes(columns[index].getDictionary(), target, firstTargetRow, count);
                 }
             }
         }
@@ -93,13 +96,17 @@ final class RunDecoder {
         classifier.setHistory(history);
         List<Run> runs = new ArrayList<>();
         long nextOffset = 0;
-        while (freeBytes.get() > 0 && record.advanceTo(nextOffset) && record.getValueLength() <= RecordClassifier.MAX_ORDINARY_BYTES) {
+        while (freeBytes.get() > 0
+                && record.advanceTo(nextOffset)
+                && record.getValueLength() <= RecordClassifier.MAX_ORDINARY_BYTES) {
             long firstOffset = record.getOffset();
             Vector[] columns = allocateColumns();
             int decodedCount = classifier.decodeRecords(partition, record, RecordValues.CAPACITY, columns, 0);
             int count = classifier.countOrdinaryRecords(partition, record, columns, 0, decodedCount);
             runs.add(new Run(this, firstOffset, count, classifier.getMeanValueBytes(), columns));
-            freeBytes.addAndGet(-Math.max(decodedCount * classifier.getMeanValueBytes(), RecordValues.CAPACITY * Long.BYTES * columns.length));
+            freeBytes.addAndGet(-Math.max(
+                    decodedCount * classifier.getMeanValueBytes(),
+                    RecordValues.CAPACITY * Long.BYTES * columns.length));
             nextOffset = firstOffset + decodedCount;
         }
         return runs;

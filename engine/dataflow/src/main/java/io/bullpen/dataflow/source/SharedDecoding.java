@@ -1,18 +1,19 @@
 package io.bullpen.dataflow.source;
 
-import java.util.NavigableMap;
 import io.bullpen.catalog.StreamEntry;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Deque;
-import java.util.TreeMap;
-import java.util.Map;
 import io.bullpen.environment.log.RecordCursor;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.plan.table.SchemaHistory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets idle threads of the worker decode a partition that has most of a reader's backlog. They take the batches of a
  * fetch from its end, while the reader proceeds from its start. The reader alone applies the watermark, in offset
@@ -104,7 +105,8 @@ final class SharedDecoding {
         RunDecoder decoder = freeDecoders.isEmpty() ? new RunDecoder(stream, maxFetchBytes) : freeDecoders.pop();
         // A failure reaches the reader through the dependent future.
         CompletableFuture<Void> start = new CompletableFuture<>();
-        claimedJobs.add(start.thenApply(_ -> decoder.decodeBatch(job.partition(), job.batch().opener().get(), job.history(), freeBytes))
+        claimedJobs.add(start.thenApply(_ -> decoder.decodeBatch(
+                        job.partition(), job.batch().opener().get(), job.history(), freeBytes))
                 .whenComplete((_, _) -> releaseDecoder(decoder)));
         return () -> start.complete(null);
     }

@@ -70,9 +70,11 @@ final class SourcePartition {
     }
 
     /** Returns the number of offsets that the last fetch left unread. */
-long getBacklog() { return endOffset - nextOffset; }
+    long getBacklog() {
+        return endOffset - nextOffset;
+    }
 
-ReadPosition getReadPosition() {
+    ReadPosition getReadPosition() {
         return new ReadPosition(nextOffset, lastLeaderEpoch);
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import java.util.concurrent.CompletableFuture;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -30,6 +29,7 @@ import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a task's partitions of one stream, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
@@ -50,9 +50,9 @@ final class SourceReader {
     private static final int QUOTA_CHECK_MILLIS = 1000;
 
     /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
-private static final int HEAVY_BACKLOG_DIVISOR = 16;
+    private static final int HEAVY_BACKLOG_DIVISOR = 16;
 
-private final TaskContext context;
+    private final TaskContext context;
     private final DataflowInput input;
     private final StreamEntry stream;
     private final TaskSink sink;
@@ -65,7 +65,8 @@ private final TaskContext context;
     private final RowSampler sampler;
     private final SequenceLayout sequences;
     private final QuotaBackoff catchUpBackoff;
-    private final SharedDecoding sharedDecoding; private @Nullable LogReader reader;
+    private final SharedDecoding sharedDecoding;
+    private @Nullable LogReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -79,8 +80,8 @@ private final TaskContext context;
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
-/** The partition of the current fetch whose decoding is shared. */
-private @Nullable SourcePartition heavyPartition;
+    /** The partition of the current fetch whose decoding is shared. */
+    private @Nullable SourcePartition heavyPartition;
 
     SourceReader(
             TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink, Runnable progressListener) {
@@ -89,7 +90,8 @@ private @Nullable SourcePartition heavyPartition;
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
-        classifier = new RecordClassifier(stream); sharedDecoding = new SharedDecoding(stream, context.getSettings().maxFetchBytes());
+        classifier = new RecordClassifier(stream);
+        sharedDecoding = new SharedDecoding(stream, context.getSettings().maxFetchBytes());
         sequences = SequenceLayout.of(stream.table());
         sideOutputs = new SideOutputs(context, input, stream, sink);
         inheritPositions(context.generation().recovery());
@@ -141,8 +143,8 @@ private @Nullable SourcePartition heavyPartition;
         SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
         if (!history.equals(classifier.getHistory())) {
             classifier.setHistory(history);
-// Other tasks decode the current fetch with the old history.
-heavyPartition = null;
+            // Other tasks decode the current fetch with the old history.
+            heavyPartition = null;
             partitions.forEach(partition -> partition.awaitSchemas(List.of()));
         }
         Runnable released = heldFetch;
@@ -206,24 +208,50 @@ heavyPartition = null;
         }
         heavyPartition = findHeavyPartition(selected);
         List<PartitionFetch> requests = selected.stream()
-                .map(partition -> createFetch(partition, partition.getReadPosition(), Math.max(1, context.getSettings().maxFetchBytes() / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
+                .map(partition -> createFetch(
+                        partition,
+                        partition.getReadPosition(),
+                        Math.max(
+                                1,
+                                context.getSettings().maxFetchBytes()
+                                        / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
                 .toList();
 
         CompletableFuture<List<FetchedRecords>> fetch = getReader().fetch(requests, FETCH_WAIT_MILLIS);
-context.scope().whenDone(heavyPartition == null ? fetch : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)), results -> onFetched(selected, results), this::onFetchFailure); }
+        context.scope()
+                .whenDone(
+                        heavyPartition == null
+                                ? fetch
+                                : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
+                        results -> onFetched(selected, results),
+                        this::onFetchFailure);
+    }
 
-/** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
-private @Nullable SourcePartition findHeavyPartition(List<SourcePartition> selected) {
-if (!context.dataflow().primary() || stream.table().hasArrays()) { return null; }
-long minBacklog = Math.max(partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2, context.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
-return selected.stream().filter(partition -> partition.getBacklog() > minBacklog).findFirst().orElse(null); }
+    /** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
+    private @Nullable SourcePartition findHeavyPartition(List<SourcePartition> selected) {
+        if (!context.dataflow().primary() || stream.table().hasArrays()) {
+            return null;
+        }
+        long minBacklog = Math.max(
+                partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2,
+                context.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
+        return selected.stream()
+                .filter(partition -> partition.getBacklog() > minBacklog)
+                .findFirst()
+                .orElse(null);
+    }
 
-/** Offers the records at {@code resultIndex} to the other threads as soon as they arrive, because this one may be busy. */
-private CompletableFuture<List<FetchedRecords>> shareDecoding(CompletableFuture<List<FetchedRecords>> fetch, int partition, int resultIndex) {
-SchemaHistory history = classifier.getHistory();
-return fetch.thenApply(results -> {
-if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) { context.host().runInOtherTasks(context.id(), sharedDecoding::decodeBatches); }
-return results; }); }
+    /** Offers the records at {@code resultIndex} to the other threads as soon as they arrive, because this one may be busy. */
+    private CompletableFuture<List<FetchedRecords>> shareDecoding(
+            CompletableFuture<List<FetchedRecords>> fetch, int partition, int resultIndex) {
+        SchemaHistory history = classifier.getHistory();
+        return fetch.thenApply(results -> {
+            if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) {
+                context.host().runInOtherTasks(context.id(), sharedDecoding::decodeBatches);
+            }
+            return results;
+        });
+    }
 
     private long findHorizonNanos() {
         long horizonNanos =
@@ -299,7 +327,15 @@ return results; }); }
             FetchedRecords fetched = results.get(index);
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
-            consumeRecords(selected.get(index), fetched, maxBytes / (selected.get(index).equals(heavyPartition) ? Math.min(2, selected.size()) : selected.size())); } sharedDecoding.finishFetch();
+            consumeRecords(
+                    selected.get(index),
+                    fetched,
+                    maxBytes
+                            / (selected.get(index).equals(heavyPartition)
+                                    ? Math.min(2, selected.size())
+                                    : selected.size()));
+        }
+        sharedDecoding.finishFetch();
         buffer.spillIfFull();
         context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
         sink.flush();
@@ -322,7 +358,10 @@ return results; }); }
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
         partition.getWatermark().setClock(context.scope().getEpochNanos());
-        long nextOffset = start.offset(); while (!partition.isAwaitingCatalog() && record.advanceTo(partition.equals(heavyPartition) ? acceptSharedRuns(partition, nextOffset) : nextOffset)) {
+        long nextOffset = start.offset();
+        while (!partition.isAwaitingCatalog()
+                && record.advanceTo(
+                        partition.equals(heavyPartition) ? acceptSharedRuns(partition, nextOffset) : nextOffset)) {
             if (consumedBytes > maxBytes) {
                 consumed = fetched.truncateAt(record.getOffset());
                 break;
@@ -337,7 +376,7 @@ return results; }); }
                     Math.clamp(BUFFER_CHECK_BYTES / Math.max(1, record.getValueLength()), 1, buffer.getFreeRowCount());
             int count = classifier.decodeRecords(partition.getIndex(), record, maxCount, columns, firstRow);
             addCounts(partition, consumeDecodedRecords(partition, record, columns, firstRow, count));
-nextOffset = record.getOffset() + 1;
+            nextOffset = record.getOffset() + 1;
         }
         consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
@@ -396,53 +435,59 @@ nextOffset = record.getOffset() + 1;
     }
 
     /** Accepts up to {@code maxCount} leading records together. Returns their number, and leaves the cursor after them. */
-private int acceptOrdinaryRecords(SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-    int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
-    int count = acceptPunctualRows(partition, record.getOffset(), columns, ordinaryCount, classifier.getMeanValueBytes());
-    if (count > 0) {
-        classifier.skipRecords(count);
-        record.advanceTo(record.getOffset() + count);
+    private int acceptOrdinaryRecords(
+            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+        int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
+        int count = acceptPunctualRows(
+                partition, record.getOffset(), columns, ordinaryCount, classifier.getMeanValueBytes());
+        if (count > 0) {
+            classifier.skipRecords(count);
+            record.advanceTo(record.getOffset() + count);
+        }
+        return count;
     }
-    return count;
-}
 
-/** Accepts what other threads have decoded from {@code firstOffset} on, and returns the offset after that. */
-private long acceptSharedRuns(SourcePartition partition, long firstOffset) {
-    long offset = firstOffset;
-    for (RunDecoder.Run run = sharedDecoding.findRun(offset); run != null; ) {
-        int firstRow = (int) (offset - run.firstOffset());
-        int copiedCount = Math.min(run.recordCount() - firstRow, buffer.getFreeRowCount());
-        Vector[] columns = buffer.beginDecoding();
-        run.copyRows(firstRow, copiedCount, columns, buffer.getFirstDecodedRow());
-        int count = acceptPunctualRows(partition, offset, columns, copiedCount, run.meanValueBytes());
-        addCounts(partition, new RecordCounts(count, 0, 0));
-        context.addToMetric(TaskMetric.SHARED_RECORDS, count);
-        offset += count;
-        run = count == copiedCount ? sharedDecoding.findRun(offset) : null;
+    /** Accepts what other threads have decoded from {@code firstOffset} on, and returns the offset after that. */
+    private long acceptSharedRuns(SourcePartition partition, long firstOffset) {
+        long offset = firstOffset;
+        for (RunDecoder.Run run = sharedDecoding.findRun(offset); run != null; ) {
+            int firstRow = (int) (offset - run.firstOffset());
+            int copiedCount = Math.min(run.recordCount() - firstRow, buffer.getFreeRowCount());
+            Vector[] columns = buffer.beginDecoding();
+            run.copyRows(firstRow, copiedCount, columns, buffer.getFirstDecodedRow());
+            int count = acceptPunctualRows(partition, offset, columns, copiedCount, run.meanValueBytes());
+            addCounts(partition, new RecordCounts(count, 0, 0));
+            context.addToMetric(TaskMetric.SHARED_RECORDS, count);
+            offset += count;
+            run = count == copiedCount ? sharedDecoding.findRun(offset) : null;
+        }
+        return offset;
     }
-    return offset;
-}
 
-/** Accepts the buffer's next decoded rows, which are of ordinary records, until a special rule applies to one. */
-private int acceptPunctualRows(SourcePartition partition, long firstOffset, Vector[] columns, int maxCount, int meanValueBytes) {
-    if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
-        return 0;
+    /** Accepts the buffer's next decoded rows, which are of ordinary records, until a special rule applies to one. */
+    private int acceptPunctualRows(
+            SourcePartition partition, long firstOffset, Vector[] columns, int maxCount, int meanValueBytes) {
+        if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
+            return 0;
+        }
+        int firstRow = buffer.getFirstDecodedRow();
+        long[] times = columns[stream.table().timeColumnIndex()].getWords();
+        int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, maxCount);
+        long maxTimeNanos = maxFetchedTimeNanos;
+        for (int index = 0; index < count; index++) {
+            maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
+        }
+        maxFetchedTimeNanos = maxTimeNanos;
+        sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
+        buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset), meanValueBytes);
+        consumedBytes += (long) count * meanValueBytes;
+        return count;
     }
-    int firstRow = buffer.getFirstDecodedRow();
-    long[] times = columns[stream.table().timeColumnIndex()].getWords();
-    int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, maxCount);
-    long maxTimeNanos = maxFetchedTimeNanos;
-    for (int index = 0; index < count; index++) {
-        maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
-    }
-    maxFetchedTimeNanos = maxTimeNanos;
-    sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
-    buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset), meanValueBytes);
-    consumedBytes += (long) count * meanValueBytes;
-    return count;
-}
 
-private void addCounts(SourcePartition partition, RecordCounts counts) { partition.addCounts(counts);  context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted()); }
+    private void addCounts(SourcePartition partition, RecordCounts counts) {
+        partition.addCounts(counts);
+        context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
+    }
 
     private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
         long[] times = columns[stream.table().timeColumnIndex()].getWords();

@@ -1,15 +1,14 @@
 package io.bullpen.cluster.worker;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,9 +40,15 @@ final class TaskThreads {
     }
 
     /** Any thread may call this method. */
-void runInOtherTasks(TaskId task, Runnable action) { threadsByTask.forEach((other, thread) -> { if (other.index() != task.index() && other.equals(task.withIndex(other.index()))) { thread.getBackground().execute(action); } }); }
+    void runInOtherTasks(TaskId task, Runnable action) {
+        threadsByTask.forEach((other, thread) -> {
+            if (other.index() != task.index() && other.equals(task.withIndex(other.index()))) {
+                thread.getBackground().execute(action);
+            }
+        });
+    }
 
-void releaseThread(TaskId task) {
+    void releaseThread(TaskId task) {
         threadsByTask.remove(task);
     }
 }

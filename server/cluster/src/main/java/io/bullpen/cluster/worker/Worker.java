@@ -351,9 +351,13 @@ public final class Worker implements AutoCloseable {
             }
         }
 
-        @Override public void runInOtherTasks(TaskId task, Runnable action) { taskThreads.runInOtherTasks(task, action); }
+        @Override
+        public void runInOtherTasks(TaskId task, Runnable action) {
+            taskThreads.runInOtherTasks(task, action);
+        }
 
-@Override public void reportSample(TaskId task, String table, SampleReport report) {
+        @Override
+        public void reportSample(TaskId task, String table, SampleReport report) {
             LeaderEntry leader = catalogLog.getCatalog().leader();
             if (leader != null) {
                 environment.sendMessage(
