@@ -71,9 +71,9 @@ final class RecordFramer {
     private static int putPreamble(byte[] target, int index, int bodyBytes, int offsetDelta) {
         int offsetDeltaBytes = offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
         int next = ByteWriter.putVarint(target, index, (long) FIXED_FIELD_BYTES + offsetDeltaBytes + bodyBytes);
-        long groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
-        long continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
-        ByteWriter.putLong(target, next, (groups | continuationBits) << Short.SIZE);
+        int groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
+        int continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
+        ByteWriter.putLong(target, next, (long) (groups | continuationBits) << Short.SIZE);
         return next + Short.BYTES + offsetDeltaBytes;
     }
 }
