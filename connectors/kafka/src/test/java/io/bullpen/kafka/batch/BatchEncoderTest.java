@@ -87,7 +87,7 @@ class BatchEncoderTest {
         RecordChunk chunk = createChunk(
                 createValues(batchRecordCount, index -> ByteBuffer.allocate(4).putInt(index)));
         ByteBuffer log = ByteBuffer.allocate(1 << 16);
-        for (long baseOffset = 0; baseOffset < 3 * batchRecordCount; baseOffset += batchRecordCount) {
+        for (long baseOffset = 0; baseOffset < 3L * batchRecordCount; baseOffset += batchRecordCount) {
             try (BatchSet encoded =
                     new BatchEncoder(new PagePool(), CompressionType.LZ4, 1 << 20).encodeChunks(List.of(chunk))) {
                 log.put(encoded.getBatches()

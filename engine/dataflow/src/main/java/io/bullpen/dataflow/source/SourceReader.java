@@ -3,11 +3,9 @@ package io.bullpen.dataflow.source;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
-import io.bullpen.data.Vector;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.dataflow.host.TaskContext;
@@ -21,18 +19,14 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
-import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.plan.table.SequenceLayout;
-import io.bullpen.statistics.RowSampler;
-import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a task's partitions of one stream, maintains their watermarks, and puts the accepted rows in a {@link RowBuffer}. */
+/** Fetches a task's partitions of one stream as its steps need them, and passes the records to a {@link RecordConsumer}. */
 final class SourceReader {
     private static final int FETCH_WAIT_MILLIS = 50;
 
@@ -41,8 +35,6 @@ final class SourceReader {
 
     /** Replaces that ratio while the memory account is full. */
     private static final long MIN_DECOMPRESSION_RATIO = 4;
-
-    private static final int BUFFER_CHECK_BYTES = 1 << 18;
 
     /** Under a quota, a partition that is this far above the last step leaves the bytes to those that hold the watermark. */
     private static final long MAX_THROTTLED_LEAD_NANOS = 1_000_000_000;
@@ -62,8 +54,7 @@ final class SourceReader {
     private final SideOutputs sideOutputs;
 
     private final RowBuffer buffer;
-    private final RowSampler sampler;
-    private final SequenceLayout sequences;
+    private final RecordConsumer consumer;
     private final QuotaBackoff catchUpBackoff;
     private final SharedDecoding sharedDecoding;
     private @Nullable LogReader reader;
@@ -73,9 +64,6 @@ final class SourceReader {
 
     private long catalogVersion;
     private long heldVersion = -1;
-    private long maxFetchedTimeNanos;
-    private long consumedBytes;
-    private long undecidedOffset;
     private boolean fetching;
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
@@ -92,7 +80,6 @@ final class SourceReader {
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
         sharedDecoding = new SharedDecoding(stream, context.getSettings().maxFetchBytes());
-        sequences = SequenceLayout.of(stream.table());
         sideOutputs = new SideOutputs(context, input, stream, sink);
         inheritPositions(context.generation().recovery());
         buffer = new RowBuffer(
@@ -102,16 +89,7 @@ final class SourceReader {
         context.scope().addCloseAction(buffer::close);
         catchUpBackoff = new QuotaBackoff(context.host().getLog());
         context.scope().schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
-        sampler = new RowSampler(
-                stream.table(),
-                context.id().index(),
-                context.getTaskCount(),
-                Math.min(context.getTaskCount(), stream.partitionCount()));
-        context.scope()
-                .schedulePeriodically(
-                        SampleReport.INTERVAL_MILLIS,
-                        () -> sampler.takeReport()
-                                .ifPresent(report -> context.host().reportSample(context.id(), input.table(), report)));
+        consumer = new RecordConsumer(context, stream, classifier, buffer, sideOutputs);
         List<SourcePoint> replayPoints =
                 input.selectPoints(context.getCheckpoint().replayPoints());
         for (int index = 0; index < stream.partitionCount(); index++) {
@@ -350,162 +328,16 @@ final class SourceReader {
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
-        consumedBytes = 0;
-        long checkedBytes = 0;
-        FetchedRecords consumed = fetched;
         SourcePoint start = partition.getPoint();
-        maxFetchedTimeNanos = Long.MIN_VALUE;
-        sequences.checkRange(partition.getIndex(), fetched.nextOffset());
-        RecordCursor record = fetched.records();
-        partition.getWatermark().setClock(context.scope().getEpochNanos());
-        long nextOffset = start.offset();
-        while (!partition.isAwaitingCatalog()
-                && record.advanceTo(
-                        partition.equals(heavyPartition) ? acceptSharedRuns(partition, nextOffset) : nextOffset)) {
-            if (consumedBytes > maxBytes) {
-                consumed = fetched.truncateAt(record.getOffset());
-                break;
-            }
-            if (consumedBytes > checkedBytes + BUFFER_CHECK_BYTES) {
-                checkedBytes = consumedBytes;
-                buffer.spillIfFull();
-            }
-            Vector[] columns = buffer.beginDecoding();
-            int firstRow = buffer.getFirstDecodedRow();
-            int maxCount =
-                    Math.clamp(BUFFER_CHECK_BYTES / Math.max(1, record.getValueLength()), 1, buffer.getFreeRowCount());
-            int count = classifier.decodeRecords(partition.getIndex(), record, maxCount, columns, firstRow);
-            addCounts(partition, consumeDecodedRecords(partition, record, columns, firstRow, count));
-            nextOffset = record.getOffset() + 1;
-        }
-        consumed = partition.isAwaitingCatalog() ? fetched.truncateAt(undecidedOffset) : consumed;
+        FetchedRecords consumed = consumer.consumeRecords(
+                partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
-        partition.finishFetch(start, maxFetchedTimeNanos, consumed);
+        partition.finishFetch(start, consumer.getMaxTimeNanos(), consumed);
         sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {
             int epoch = fetched.lastLeaderEpoch();
             var _ = sink.requireReadPositions()
                     .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), epoch));
         }
-    }
-
-    /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them, or at the first that is undecided. */
-    private RecordCounts consumeDecodedRecords(
-            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
-        Position restored = context.getCheckpoint().position();
-        PartitionWatermark watermark = partition.getWatermark();
-        int acceptedCount = acceptOrdinaryRecords(partition, record, columns, firstRow, count - 1);
-        int lateCount = 0;
-        int rejectedCount = 0;
-
-        int remainingCount = count - acceptedCount;
-        int row = firstRow + acceptedCount;
-        do {
-            RecordClassifier.Kind kind = watermark.applyRecord(
-                    classifier.classifyDecodedRecord(partition.getIndex(), record, columns, row), record, classifier);
-            int rowCount = classifier.getRowCount();
-            if (kind == RecordClassifier.Kind.ROW) {
-                long sequence = sequences.toSequence(partition.getIndex(), record.getOffset());
-                if (rowCount > 1) {
-                    acceptArrayRows(columns, row, sequence, record.getValueLength());
-                } else if (!restored.isAbove(classifier.getTimeNanos(), sequence)) {
-                    acceptRow(columns, row, classifier.getTimeNanos(), sequence, record.getValueLength());
-                }
-                acceptedCount++;
-            } else if (kind == RecordClassifier.Kind.LATE) {
-                sideOutputs.addLate(partition, record, classifier.getMinTimeNanos());
-                lateCount++;
-            } else if (kind == RecordClassifier.Kind.UNDECIDED) {
-                undecidedOffset = record.getOffset();
-                partition.awaitBound();
-                break;
-            } else if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
-                undecidedOffset = record.getOffset();
-                partition.awaitSchemas(classifier.collectUnknownSchemaIds(partition.getIndex(), record));
-                break;
-            } else if (kind != RecordClassifier.Kind.HEARTBEAT) {
-                sideOutputs.addRejected(partition, record, kind, classifier.getDetail());
-                partition.setLastRejection(classifier.getDetail());
-                rejectedCount++;
-            }
-            consumedBytes += record.getValueLength();
-            row += rowCount;
-        } while (--remainingCount > 0 && record.advance());
-        return new RecordCounts(acceptedCount, lateCount, rejectedCount);
-    }
-
-    /** Accepts up to {@code maxCount} leading records together. Returns their number, and leaves the cursor after them. */
-    private int acceptOrdinaryRecords(
-            SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-        int ordinaryCount = classifier.countOrdinaryRecords(partition.getIndex(), record, columns, firstRow, maxCount);
-        int count = acceptPunctualRows(
-                partition, record.getOffset(), columns, ordinaryCount, classifier.getMeanValueBytes());
-        if (count > 0) {
-            classifier.skipRecords(count);
-            record.advanceTo(record.getOffset() + count);
-        }
-        return count;
-    }
-
-    /** Accepts what other threads have decoded from {@code firstOffset} on, and returns the offset after that. */
-    private long acceptSharedRuns(SourcePartition partition, long firstOffset) {
-        long offset = firstOffset;
-        for (RunDecoder.Run run = sharedDecoding.findRun(offset); run != null; ) {
-            int firstRow = (int) (offset - run.firstOffset());
-            int copiedCount = Math.min(run.recordCount() - firstRow, buffer.getFreeRowCount());
-            Vector[] columns = buffer.beginDecoding();
-            run.copyRows(firstRow, copiedCount, columns, buffer.getFirstDecodedRow());
-            int count = acceptPunctualRows(partition, offset, columns, copiedCount, run.meanValueBytes());
-            addCounts(partition, new RecordCounts(count, 0, 0));
-            context.addToMetric(TaskMetric.SHARED_RECORDS, count);
-            offset += count;
-            run = count == copiedCount ? sharedDecoding.findRun(offset) : null;
-        }
-        return offset;
-    }
-
-    /** Accepts the buffer's next decoded rows, which are of ordinary records, until a special rule applies to one. */
-    private int acceptPunctualRows(
-            SourcePartition partition, long firstOffset, Vector[] columns, int maxCount, int meanValueBytes) {
-        if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
-            return 0;
-        }
-        int firstRow = buffer.getFirstDecodedRow();
-        long[] times = columns[stream.table().timeColumnIndex()].getWords();
-        int count = partition.getWatermark().applyPunctualRows(firstOffset, times, firstRow, maxCount);
-        long maxTimeNanos = maxFetchedTimeNanos;
-        for (int index = 0; index < count; index++) {
-            maxTimeNanos = Math.max(maxTimeNanos, times[firstRow + index]);
-        }
-        maxFetchedTimeNanos = maxTimeNanos;
-        sampler.sampleRows(columns, firstRow, count, Position.toSequence(partition.getIndex(), firstOffset));
-        buffer.acceptRows(count, sequences.toSequence(partition.getIndex(), firstOffset), meanValueBytes);
-        consumedBytes += (long) count * meanValueBytes;
-        return count;
-    }
-
-    private void addCounts(SourcePartition partition, RecordCounts counts) {
-        partition.addCounts(counts);
-        context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
-    }
-
-    private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
-        long[] times = columns[stream.table().timeColumnIndex()].getWords();
-        int rowCount = classifier.getRowCount();
-        for (int index = 0; index < rowCount; index++) {
-            long timeNanos = times[firstRow + index];
-            if (!context.getCheckpoint().position().isAbove(timeNanos, firstSequence + index)) {
-                acceptRow(columns, firstRow + index, timeNanos, firstSequence + index, recordBytes / rowCount);
-            }
-        }
-    }
-
-    private void acceptRow(Vector[] columns, int row, long timeNanos, long sequence, int rowBytes) {
-        if (sampler.countRow()) {
-            sampler.sampleRow(
-                    columns, row, Position.toSequence(sequences.getPartition(sequence), sequences.getOffset(sequence)));
-        }
-        buffer.acceptRow(row, timeNanos, sequence, rowBytes);
-        maxFetchedTimeNanos = Math.max(maxFetchedTimeNanos, timeNanos);
     }
 }
