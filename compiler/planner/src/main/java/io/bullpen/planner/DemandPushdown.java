@@ -117,7 +117,7 @@ final class DemandPushdown {
         } else if (operator instanceof PhysicalOperator.WindowMerge merge) {
             merge.calls().forEach(call -> aggregateColumns.add(call.toReference()));
         } else if (operator instanceof PhysicalOperator.WholeKey keyed && !(keyed instanceof TopRows)) {
-            aggregateColumns.addAll(keyed.listStoredColumns());
+            aggregateColumns.addAll(keyed.listStateParts());
         } else if (operator instanceof PhysicalOperator.Combining combining) {
             combining.inputColumns().stream()
                     .flatMap(List::stream)

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -36,7 +37,7 @@ final class JoinNormalizer {
     /** The placement is permanent, so one input does not impose a routing that limits the other to fewer tasks. */
     private static final int MIN_IMPOSED_PARALLELISM = 16;
 
-    private final LogicalNode.StreamJoin join;
+    private final StreamJoinNode join;
     private final JoinRange range;
     private final long startNanos;
     private final Set<ColumnReference> fallibleColumns = new HashSet<>();
@@ -128,7 +129,7 @@ final class JoinNormalizer {
         }
     }
 
-    JoinNormalizer(LogicalNode.StreamJoin join, NormalizedRows leftRows, NormalizedRows rightRows, long startNanos) {
+    JoinNormalizer(StreamJoinNode join, NormalizedRows leftRows, NormalizedRows rightRows, long startNanos) {
         this.join = join;
         this.startNanos = startNanos;
         range = join.range();

@@ -58,7 +58,7 @@ final class OperatorFormatter {
                 case Segment.Combination combination ->
                     combination.branches().forEach(branch -> collectCallNames(branch.segments()));
                 case Segment.WholeKey keyed ->
-                    keyed.operator().listStoredColumns().forEach(column -> ownCallNames.add(column.name()));
+                    keyed.operator().listStateParts().forEach(column -> ownCallNames.add(column.name()));
                 case Segment.Rank _, Segment.Result _ -> {}
             }
         }

@@ -1,5 +1,17 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
@@ -99,22 +111,22 @@ final class QueryNormalizer {
 
     private void addNode(LogicalNode node) {
         switch (node) {
-            case LogicalNode.Scan _ -> {}
-            case LogicalNode.Project project -> bindings = bindings.projectColumns(project.columns());
-            case LogicalNode.Filter filter -> addFilter(bindings.resolveExpression(filter.predicate()));
-            case LogicalNode.LookupJoin join -> addJoin(join);
-            case LogicalNode.Over over -> addOver(over);
-            case LogicalNode.WindowAggregate aggregate -> addAggregate(aggregate);
-            case LogicalNode.SessionAggregate aggregate -> addSessionAggregate(aggregate);
-            case LogicalNode.GapFill fill -> addGapFill(fill);
-            case LogicalNode.WindowTopN topN -> addTopN(topN);
-            case LogicalNode.RowTopN topN -> addRowTopN(topN);
-            case LogicalNode.Union union ->
+            case ScanNode _ -> {}
+            case ProjectNode project -> bindings = bindings.projectColumns(project.columns());
+            case FilterNode filter -> addFilter(bindings.resolveExpression(filter.predicate()));
+            case LookupJoinNode join -> addJoin(join);
+            case OverNode over -> addOver(over);
+            case WindowAggregateNode aggregate -> addAggregate(aggregate);
+            case SessionAggregateNode aggregate -> addSessionAggregate(aggregate);
+            case GapFillNode fill -> addGapFill(fill);
+            case WindowTopNNode topN -> addTopN(topN);
+            case RowTopNNode topN -> addRowTopN(topN);
+            case UnionNode union ->
                 continueAfter(new UnionNormalizer(union.inputs().stream()
                                 .map(this::normalizeBranch)
                                 .toList())
                         .normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
-            case LogicalNode.StreamJoin join ->
+            case StreamJoinNode join ->
                 continueAfter(new JoinNormalizer(
                                 join, normalizeBranch(join.left()), normalizeBranch(join.right()), query.startNanos())
                         .normalizeJoin(new ColumnBindings(pruner::markRead), this::deriveStateId));
@@ -163,7 +175,7 @@ final class QueryNormalizer {
         pipeline = pipeline.addErrorFilter(Stream.concat(keys.stream(), arguments.stream()), fallibleColumns);
     }
 
-    private void addJoin(LogicalNode.LookupJoin logical) {
+    private void addJoin(LookupJoinNode logical) {
         ReferenceTable reference = logical.table();
         List<Expression> keys = bindings.resolveExpressions(logical.keys());
         List<String> names = reference.columns().stream()
@@ -181,7 +193,7 @@ final class QueryNormalizer {
         }
     }
 
-    private void addOver(LogicalNode.Over over) {
+    private void addOver(OverNode over) {
         List<OverCall> calls = over.calls().stream()
                 .map(call -> new OverCall(bindings.resolveCall(call.aggregate()), call.frame(), call.alpha()))
                 .toList();
@@ -221,7 +233,7 @@ final class QueryNormalizer {
         return new Segment.Input(RowPipeline.EMPTY, keys, input.placement(), order);
     }
 
-    private void addSessionAggregate(LogicalNode.SessionAggregate aggregate) {
+    private void addSessionAggregate(SessionAggregateNode aggregate) {
         List<AggregateCall> calls =
                 aggregate.calls().stream().map(bindings::resolveCall).toList();
         Segment.Input input = finishInput(aggregate, listArguments(calls));
@@ -251,7 +263,7 @@ final class QueryNormalizer {
                 .toList();
     }
 
-    private void addAggregate(LogicalNode.WindowAggregate aggregate) {
+    private void addAggregate(WindowAggregateNode aggregate) {
         List<AggregateCall> calls =
                 aggregate.calls().stream().map(bindings::resolveCall).toList();
         Segment.Input input = finishInput(aggregate, listArguments(calls));
@@ -298,7 +310,7 @@ final class QueryNormalizer {
         }
     }
 
-    private void addGapFill(LogicalNode.GapFill fill) {
+    private void addGapFill(GapFillNode fill) {
         Segment.Input input = finishInput(fill, List.of());
         inputName = Digest.createName("gap_fill", inputName, fill.windowCount());
         List<NamedExpression> carried = new ArrayList<>();
@@ -320,7 +332,7 @@ final class QueryNormalizer {
         scope = inputName;
     }
 
-    private void addTopN(LogicalNode.WindowTopN topN) {
+    private void addTopN(WindowTopNNode topN) {
         List<Expression> sortValues = bindings.resolveExpressions(
                 topN.order().stream().map(SortKey::expression).toList());
         Segment.Input input = finishInput(topN, sortValues);
@@ -339,7 +351,7 @@ final class QueryNormalizer {
         addComparison(ScalarFunction.LESS_OR_EQUAL, rank, Literal.of(topN.limit(), SqlType.BIGINT));
     }
 
-    private void addRowTopN(LogicalNode.RowTopN topN) {
+    private void addRowTopN(RowTopNNode topN) {
         List<SortKey> order =
                 topN.order().stream().map(bindings::resolveSortKey).toList();
         Segment.Input input =

@@ -37,38 +37,24 @@ public final class StateReuse {
     }
 
     private static boolean coversState(PhysicalPlan old, PhysicalPlan candidate) {
-        Map<String, List<?>> available = listCallsByNodeId(old);
-        Map<String, List<?>> required = listCallsByNodeId(candidate);
+        Map<String, List<?>> available = listStatePartsByNodeId(old);
+        Map<String, List<?>> required = listStatePartsByNodeId(candidate);
         return !required.isEmpty()
                 && required.entrySet().stream().allMatch(node -> {
-                    List<?> calls = available.get(node.getKey());
-                    return calls != null
-                            && calls.containsAll(node.getValue())
+                    List<?> parts = available.get(node.getKey());
+                    return parts != null
+                            && parts.containsAll(node.getValue())
                             && DemandPushdown.coversDemand(old, candidate, node.getKey());
                 });
     }
 
-    private static Map<String, List<?>> listCallsByNodeId(PhysicalPlan plan) {
-        Map<String, List<?>> callsByNodeId = new HashMap<>();
+    private static Map<String, List<?>> listStatePartsByNodeId(PhysicalPlan plan) {
+        Map<String, List<?>> partsByNodeId = new HashMap<>();
         for (PhysicalNode node : plan.nodes()) {
-            switch (node.operator()) {
-                case PhysicalOperator.Over over -> callsByNodeId.put(node.id(), over.calls());
-                case PhysicalOperator.WholeKey keyed -> callsByNodeId.put(node.id(), keyed.listStoredColumns());
-                case PhysicalOperator.WindowMerge merge -> callsByNodeId.put(node.id(), merge.calls());
-                case PhysicalOperator.Join join ->
-                    callsByNodeId.put(
-                            node.id(),
-                            Stream.concat(join.inputColumns().stream().flatMap(List::stream), Stream.of(join.range()))
-                                    .toList());
-                case PhysicalOperator.Scan _,
-                        PhysicalOperator.Union _,
-                        PhysicalOperator.RowWise _,
-                        PhysicalOperator.Exchange _,
-                        PhysicalOperator.PaneAggregate _,
-                        PhysicalOperator.RowNumber _,
-                        PhysicalOperator.Output _ -> {}
+            if (node.operator() instanceof PhysicalOperator.Stateful stateful) {
+partsByNodeId.put(node.id(), stateful.listStateParts());
             }
         }
-        return callsByNodeId;
+        return partsByNodeId;
     }
 }

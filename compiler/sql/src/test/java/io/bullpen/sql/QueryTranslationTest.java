@@ -1,5 +1,9 @@
 package io.bullpen.sql;
 
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,8 +48,8 @@ class QueryTranslationTest {
                 WHERE venue = 'A' GROUP BY s.sector, window_start, window_end HAVING SUM(quantity) > 1""");
 
         assertThat(listNodeNames(plan)).isEqualTo("Scan LookupJoin Filter WindowAggregate Filter Project");
-        assertThat(findLast(plan, LogicalNode.LookupJoin.class).keys()).containsExactly(SYMBOL);
-        LogicalNode.WindowAggregate aggregate = findLast(plan, LogicalNode.WindowAggregate.class);
+        assertThat(findLast(plan, LookupJoinNode.class).keys()).containsExactly(SYMBOL);
+        WindowAggregateNode aggregate = findLast(plan, WindowAggregateNode.class);
         assertThat(aggregate.window()).isEqualTo(new Window(Window.Kind.HOP, 300 * SECOND, SECOND, 0));
         assertThat(aggregate.keys()).hasSize(1);
         assertThat(aggregate.calls())
@@ -59,7 +63,7 @@ class QueryTranslationTest {
                 "SELECT label FROM events e LEFT JOIN pairs p ON e.l = p.i AND p.s = e.s AND label <> 'x'");
 
         assertThat(listNodeNames(plan)).isEqualTo("Scan LookupJoin Project");
-        assertThat(findLast(plan, LogicalNode.LookupJoin.class).keys())
+        assertThat(findLast(plan, LookupJoinNode.class).keys())
                 .extracting(Expression::type)
                 .containsExactly(SqlType.VARCHAR, SqlType.INT);
         assertThat(((Call) plan.root().columns().getFirst().expression()).function())
@@ -98,7 +102,7 @@ class QueryTranslationTest {
                 FROM trades WINDOW p AS (PARTITION BY symbol), w AS (p ORDER BY trade_time)""");
 
         assertThat(listNodeNames(plan)).isEqualTo("Scan Over Over Project");
-        LogicalNode.Over over = findLast(plan, LogicalNode.Over.class);
+        OverNode over = findLast(plan, OverNode.class);
         assertThat(over.keys()).containsExactly(SYMBOL);
         assertThat(over.calls().getLast().alpha()).isEqualTo(0.25);
         assertThat(over.calls())
@@ -119,7 +123,7 @@ class QueryTranslationTest {
                   STEP => INTERVAL '10' SECOND, OFFSET => INTERVAL '-5' SECOND)) GROUP BY window_start, window_end""");
 
         assertThat(listNodeNames(plan)).isEqualTo("Scan WindowAggregate WindowAggregate Over Project");
-        LogicalNode.WindowAggregate aggregate = findLast(plan, LogicalNode.WindowAggregate.class);
+        WindowAggregateNode aggregate = findLast(plan, WindowAggregateNode.class);
         assertThat(aggregate.window())
                 .isEqualTo(new Window(Window.Kind.CUMULATE, 60 * SECOND, 10 * SECOND, 55 * SECOND));
         assertThat(aggregate.keys()).isEmpty();
@@ -141,7 +145,7 @@ class QueryTranslationTest {
                 + filter);
 
         assertThat(listNodeNames(plan)).isEqualTo("Scan WindowAggregate WindowTopN " + expectedNodes);
-        LogicalNode.WindowTopN topN = findLast(plan, LogicalNode.WindowTopN.class);
+        WindowTopNNode topN = findLast(plan, WindowTopNNode.class);
         assertThat(topN.limit()).isEqualTo(expectedLimit);
         assertThat(topN.keys()).isEmpty();
         assertThat(topN.order()).singleElement().matches(key -> key.descending() && !key.nullsFirst());
@@ -177,7 +181,7 @@ class QueryTranslationTest {
 
     private static String listNodeNames(LogicalPlan plan) {
         return plan.listNodes().stream()
-                .map(node -> node.getClass().getSimpleName())
+                .map(node -> node.getClass().getSimpleName().replace("Node", ""))
                 .collect(Collectors.joining(" "));
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -155,7 +156,7 @@ final class SelectCommands {
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
             throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
-            LogicalNode.Project root = query.plan().root();
+            ProjectNode root = query.plan().root();
             return budget.openCursor(
                     QueryPreview.MAX_MEBIBYTES,
                     () -> new OrderedRows(

@@ -1,5 +1,9 @@
 package io.bullpen.benchmark;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;
@@ -58,16 +62,16 @@ public final class ResultTimeReader {
     private static Map<String, Long> findTimeOffsets(LogicalNode node) {
         Map<String, Long> offsets = new HashMap<>();
         switch (node) {
-            case LogicalNode.Scan(StreamTable stream) ->
+            case ScanNode(StreamTable stream) ->
                 offsets.put(stream.columns().get(stream.timeColumnIndex()).name(), 1L);
-            case LogicalNode.WindowAggregate aggregate -> {
+            case WindowAggregateNode aggregate -> {
                 offsets.put(aggregate.windowEnd().name(), 0L);
                 if (aggregate.window().kind() != Window.Kind.CUMULATE) {
                     offsets.put(
                             aggregate.windowStart().name(), aggregate.window().sizeNanos());
                 }
             }
-            case LogicalNode.Project project -> {
+            case ProjectNode project -> {
                 Map<String, Long> inputOffsets = findTimeOffsets(project.input());
                 for (NamedExpression column : project.columns()) {
                     if (column.expression() instanceof ColumnReference input
@@ -77,9 +81,9 @@ public final class ResultTimeReader {
                 }
             }
             // A result of an inner interval join has the later of two times.
-            case LogicalNode.StreamJoin join
+            case StreamJoinNode join
             when !join.outer() && !join.range().asOf() && join.range().getDelayNanos() > 0 -> {}
-            case LogicalNode.StreamJoin join ->
+            case StreamJoinNode join ->
                 findTimeOffsets(join.left())
                         .forEach((name, offsetNanos) ->
                                 offsets.put(name, offsetNanos + join.range().getDelayNanos()));

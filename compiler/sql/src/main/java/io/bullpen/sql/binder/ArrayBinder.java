@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -39,8 +41,8 @@ final class ArrayBinder {
 
     /** Returns the node that produces one row for each record of {@code table}. */
     static LogicalNode buildRecordScan(StreamTable table) {
-        LogicalNode scan = new LogicalNode.Scan(table);
-        return table.hasArrays() ? new LogicalNode.Filter(scan, IS_FIRST_ROW) : scan;
+        LogicalNode scan = new ScanNode(table);
+        return table.hasArrays() ? new FilterNode(scan, IS_FIRST_ROW) : scan;
     }
 
     /** Returns the column that holds the length of the array {@code name}. */
@@ -59,9 +61,9 @@ final class ArrayBinder {
     /** Binds {@code input JOIN UNNEST(array)}. {@code aliasing} applies the alias of the right side. */
     static Relation bindUnnest(
             BindingContext context, SqlJoin join, SqlCall unnest, Relation input, UnaryOperator<NameScope> aliasing) {
-        if (!(input.node() instanceof LogicalNode.Filter filter
+        if (!(input.node() instanceof FilterNode filter
                         && filter.predicate().equals(IS_FIRST_ROW)
-                        && filter.input() instanceof LogicalNode.Scan scan)
+                        && filter.input() instanceof ScanNode scan)
                 || unnest.operandCount() != 1) {
             throw context.createUnsupportedError(
                     unnest, "UNNEST takes one ARRAY column of the stream that directly precedes it in FROM");
@@ -85,7 +87,7 @@ final class ArrayBinder {
         Expression hasElement = Conditions.buildComparison(ScalarFunction.LESS_OR_EQUAL, ROW_NUMBER, length);
         Expression predicate =
                 outer ? Conditions.buildConnective(ScalarFunction.OR, List.of(IS_FIRST_ROW, hasElement)) : hasElement;
-        return input.withNode(new LogicalNode.Filter(scan, predicate))
+        return input.withNode(new FilterNode(scan, predicate))
                 .withScope(input.scope().appendFields(aliasing.apply(elements).fields()));
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -34,7 +35,7 @@ record DistinctOn(List<SqlNode> keys, List<SqlNode> order) {
         List<SortKey> sortKeys = order.stream()
                 .map(term -> SqlNodes.bindSortKey(term, termBinder))
                 .toList();
-        return input -> input.withNode(new LogicalNode.WindowTopN(
+        return input -> input.withNode(new WindowTopNNode(
                 input.node(),
                 boundKeys,
                 sortKeys,

@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -204,14 +207,14 @@ final class Grouping {
     /** Builds the aggregation of the calls bound so far. Its scope serves only to name the window's time. */
     Relation buildRelation() {
         LogicalNode node = resultWindow.isSession()
-                ? new LogicalNode.SessionAggregate(
+                ? new SessionAggregateNode(
                         input.node(),
                         window.window().sizeNanos(),
                         List.copyOf(keys),
                         window.start(),
                         window.end(),
                         List.copyOf(calls.values()))
-                : new LogicalNode.WindowAggregate(
+                : new WindowAggregateNode(
                         input.node(),
                         window.window(),
                         List.copyOf(keys),
@@ -222,7 +225,7 @@ final class Grouping {
             return new Relation(node, NameScope.EMPTY, null, null);
         }
         if (fillsGaps()) {
-            node = new LogicalNode.GapFill(
+            node = new GapFillNode(
                     node,
                     fillCount,
                     carriedValues.entrySet().stream()

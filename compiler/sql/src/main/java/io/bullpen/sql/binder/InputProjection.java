@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -66,7 +68,7 @@ final class InputProjection {
         List<LogicalNode> nodes =
                 IntStream.range(0, inputs.size()).mapToObj(this::buildProject).toList();
         return new Relation(
-                nodes.size() == 1 ? nodes.getFirst() : new LogicalNode.Union(nodes),
+                nodes.size() == 1 ? nodes.getFirst() : new UnionNode(nodes),
                 new NameScope(fields),
                 eventTime,
                 window);
@@ -123,7 +125,7 @@ final class InputProjection {
     }
 
     private LogicalNode buildProject(int inputIndex) {
-        return new LogicalNode.Project(
+        return new ProjectNode(
                 inputs.get(inputIndex).node(),
                 columnsByValues.entrySet().stream()
                         .map(column -> new NamedExpression(

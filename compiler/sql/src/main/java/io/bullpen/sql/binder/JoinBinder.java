@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ColumnReference;
@@ -80,7 +81,7 @@ final class JoinBinder {
                 .forEach(expression -> context.requireComputable(condition, expression));
         List<String> columnNames =
                 tableColumns.stream().map(ColumnReference::name).toList();
-        Relation joined = input.withNode(new LogicalNode.LookupJoin(input.node(), table, keys, columnNames, outer))
+        Relation joined = input.withNode(new LookupJoinNode(input.node(), table, keys, columnNames, outer))
                 .withScope(scope);
         if (residuals.isEmpty()) {
             return joined;

@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.OverNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.Aggregates;
@@ -244,7 +245,7 @@ final class OverBinder {
                     .mapToLong(gap -> Literals.requireIntervalNanos(gap, "the gap"))
                     .min()
                     .orElse(0);
-            node = new LogicalNode.Over(
+            node = new OverNode(
                     node,
                     entry.getKey().stream().filter(key -> !isSessionGap(key)).toList(),
                     List.copyOf(entry.getValue().values()),

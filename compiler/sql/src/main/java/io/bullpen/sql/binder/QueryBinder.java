@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
@@ -85,7 +86,7 @@ final class QueryBinder {
             columns.add(new Column(name, expression.type(), context.isNullable(expression)));
         });
         return new LogicalPlan(
-                new LogicalNode.Project(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
+                new ProjectNode(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
     }
 
     private long bindRowCount(SqlNode node) {

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -15,8 +17,8 @@ final class RankLimits {
 
     /** Filters {@code input}. Taking out a conjunct is sound because it is never NULL and FALSE prevails over errors. */
     static LogicalNode buildFilter(LogicalNode input, Expression predicate) {
-        if (!(input instanceof LogicalNode.TopN topN)) {
-            return new LogicalNode.Filter(input, predicate);
+        if (!(input instanceof TopNNode topN)) {
+            return new FilterNode(input, predicate);
         }
         int limit = topN.limit();
         List<Expression> remaining = new ArrayList<>();
@@ -29,7 +31,7 @@ final class RankLimits {
             }
         }
         LogicalNode limited = topN.withLimit(limit);
-        return remaining.isEmpty() ? limited : new LogicalNode.Filter(limited, Expressions.combineConjuncts(remaining));
+        return remaining.isEmpty() ? limited : new FilterNode(limited, Expressions.combineConjuncts(remaining));
     }
 
     /** Returns a positive n only if {@code conjunct} is equivalent to {@code rank <= n}. */

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
@@ -48,7 +50,7 @@ record Relation(
             List<SortKey> order,
             ColumnReference rank) {
         if (window == null || window.grouped()) {
-            return withNode(new LogicalNode.WindowTopN(node, keys, order, Integer.MAX_VALUE, rank, function));
+            return withNode(new WindowTopNNode(node, keys, order, Integer.MAX_VALUE, rank, function));
         }
         if (window.isSession() || window.fillCount() > 0) {
             throw new QueryException(
@@ -60,7 +62,7 @@ record Relation(
                 .filter(column -> !window.isWindowColumn(column))
                 .toList();
         return new Relation(
-                new LogicalNode.RowTopN(
+                new RowTopNNode(
                         node,
                         window.window(),
                         keys,

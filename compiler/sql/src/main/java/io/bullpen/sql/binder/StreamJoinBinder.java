@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -228,7 +231,7 @@ final class StreamJoinBinder {
                     "an ASOF JOIN compares its inputs only by equal keys and by their event times; move other conditions to WHERE");
         }
         Expression residual = Expressions.combineConjuncts(residuals);
-        var node = new LogicalNode.StreamJoin(
+        var node = new StreamJoinNode(
                 leftRows,
                 rightRows,
                 List.copyOf(leftKeys),
@@ -251,14 +254,14 @@ final class StreamJoinBinder {
     }
 
     private LogicalNode buildInput(Input input, List<Expression> keys, List<Expression> filters) {
-        LogicalNode.Project renaming = (LogicalNode.Project) input.renamed().node();
+        ProjectNode renaming = (ProjectNode) input.renamed().node();
         List<Expression> sourceKeys = Expressions.substituteAll(
                 keys,
                 renaming.columns().stream()
                         .collect(Collectors.toMap(NamedExpression::toReference, NamedExpression::expression)));
         LogicalNode rows = renaming.withInputs(
                 List.of(collectWindowRows(input.source(), sourceKeys).node()));
-        return filters.isEmpty() ? rows : new LogicalNode.Filter(rows, Expressions.combineConjuncts(filters));
+        return filters.isEmpty() ? rows : new FilterNode(rows, Expressions.combineConjuncts(filters));
     }
 
     /** Returns a relation that has the event time and the window of the results. */

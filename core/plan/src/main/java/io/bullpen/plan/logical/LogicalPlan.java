@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param columns the names, types and nullability of the columns of {@code root}
  */
 public record LogicalPlan(
-        @Stored("root") LogicalNode.Project root,
+        @Stored("root") ProjectNode root,
         @Stored("columns") List<Column> columns) {
     /** Returns all nodes, each after its inputs. */
     public List<LogicalNode> listNodes() {
@@ -34,7 +34,7 @@ public record LogicalPlan(
     /** Returns each stream once, in the order of their names. */
     public List<StreamTable> getStreams() {
         Map<String, StreamTable> tablesByName = new TreeMap<>();
-        listNodes(LogicalNode.Scan.class)
+        listNodes(ScanNode.class)
                 .forEach(scan -> tablesByName.put(scan.table().name(), scan.table()));
         return List.copyOf(tablesByName.values());
     }
@@ -45,15 +45,15 @@ public record LogicalPlan(
     }
 
     public List<ReferenceTable> listReferenceTables() {
-        return listNodes(LogicalNode.LookupJoin.class).stream()
-                .map(LogicalNode.LookupJoin::table)
+        return listNodes(LookupJoinNode.class).stream()
+                .map(LookupJoinNode::table)
                 .distinct()
                 .toList();
     }
 
     public boolean readsTable(String tableName) {
         return Stream.<Table>concat(
-                        listNodes(LogicalNode.Scan.class).stream().map(LogicalNode.Scan::table),
+                        listNodes(ScanNode.class).stream().map(ScanNode::table),
                         listReferenceTables().stream())
                 .anyMatch(table -> table.name().equals(tableName));
     }
@@ -70,12 +70,12 @@ public record LogicalPlan(
 
     /** Returns this plan with {@code table} in each scan of a stream with its name. */
     public LogicalPlan replaceStream(StreamTable table) {
-        return new LogicalPlan((LogicalNode.Project) replaceStream(root, table), columns);
+        return new LogicalPlan((ProjectNode) replaceStream(root, table), columns);
     }
 
     private static LogicalNode replaceStream(LogicalNode node, StreamTable table) {
-        return node instanceof LogicalNode.Scan scan && scan.table().name().equals(table.name())
-                ? new LogicalNode.Scan(table)
+        return node instanceof ScanNode scan && scan.table().name().equals(table.name())
+                ? new ScanNode(table)
                 : node.withInputs(node.getInputs().stream()
                         .map(input -> replaceStream(input, table))
                         .toList());

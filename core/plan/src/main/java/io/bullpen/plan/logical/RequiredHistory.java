@@ -43,7 +43,7 @@ public final class RequiredHistory {
     }
 
     /** Bounds the time from the first row of a key of {@code over} to its last. */
-    public static long boundKeyLifetime(LogicalNode.Over over) {
+    public static long boundKeyLifetime(OverNode over) {
         return over.keys().stream()
                 .mapToLong(key -> boundSpan(key, over.input()))
                 .reduce(UNBOUNDED, Math::min);
@@ -58,24 +58,24 @@ public final class RequiredHistory {
     /** A key may be rare, so only a key such as {@code FLOOR(event_time TO DAY)} bounds a ROWS frame. */
     public static long boundFrames(LogicalNode node) {
         return switch (node) {
-            case LogicalNode.Over over -> {
+            case OverNode over -> {
                 long frameNanos = over.calls().stream()
                         .map(OverCall::frame)
                         .mapToLong(frame -> frame.unit() == Frame.Unit.RANGE ? frame.preceding() : UNBOUNDED)
                         .reduce(0, Math::max);
                 yield Math.min(frameNanos, boundKeyLifetime(over));
             }
-            case LogicalNode.SessionAggregate _ -> UNBOUNDED;
-            case LogicalNode.GapFill fill -> fill.getTimeRequirements().idleNanos();
-            case LogicalNode.StreamJoin join -> join.range().getRetentionNanos();
-            case LogicalNode.Scan _,
-                    LogicalNode.Union _,
-                    LogicalNode.Filter _,
-                    LogicalNode.Project _,
-                    LogicalNode.LookupJoin _,
-                    LogicalNode.WindowAggregate _,
-                    LogicalNode.RowTopN _,
-                    LogicalNode.WindowTopN _ -> 0;
+            case SessionAggregateNode _ -> UNBOUNDED;
+            case GapFillNode fill -> fill.getTimeRequirements().idleNanos();
+            case StreamJoinNode join -> join.range().getRetentionNanos();
+            case ScanNode _,
+                    UnionNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    WindowAggregateNode _,
+                    RowTopNNode _,
+                    WindowTopNNode _ -> 0;
         };
     }
 
@@ -100,34 +100,34 @@ public final class RequiredHistory {
 
     private static long boundColumnSpan(String name, LogicalNode node) {
         return switch (node) {
-            case LogicalNode.Scan(StreamTable table) ->
+            case ScanNode(StreamTable table) ->
                 table.columns().get(table.timeColumnIndex()).name().equals(name) ? 0 : UNBOUNDED;
-            case LogicalNode.Project project ->
+            case ProjectNode project ->
                 project.columns().stream()
                         .filter(column -> column.name().equals(name))
                         .mapToLong(column -> boundSpan(column.expression(), project.input()))
                         .findFirst()
                         .orElse(UNBOUNDED);
-            case LogicalNode.WindowAggregate aggregate ->
+            case WindowAggregateNode aggregate ->
                 aggregate.windowStart().name().equals(name)
                                 || aggregate.windowEnd().name().equals(name)
                         ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
-            case LogicalNode.SessionAggregate sessions ->
+            case SessionAggregateNode sessions ->
                 sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
-            case LogicalNode.RowTopN topN ->
+            case RowTopNNode topN ->
                 addBounds(
                         new WindowGrid(topN.window()).computeMaxLengthNanos(),
                         topN.windowStart().name().equals(name)
                                         || topN.windowEnd().name().equals(name)
                                 ? 0
                                 : boundColumnSpan(name, topN.input()));
-            case LogicalNode.Union _, LogicalNode.StreamJoin _ -> UNBOUNDED;
-            case LogicalNode.Filter _,
-                    LogicalNode.LookupJoin _,
-                    LogicalNode.Over _,
-                    LogicalNode.GapFill _,
-                    LogicalNode.WindowTopN _ ->
+            case UnionNode _, StreamJoinNode _ -> UNBOUNDED;
+            case FilterNode _,
+                    LookupJoinNode _,
+                    OverNode _,
+                    GapFillNode _,
+                    WindowTopNNode _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());
         };
     }

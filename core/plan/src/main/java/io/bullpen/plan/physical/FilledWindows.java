@@ -17,7 +17,7 @@ public record FilledWindows(
         Routing placement)
         implements PhysicalOperator.WholeKey {
     @Override
-    public List<ColumnReference> listStoredColumns() {
+    public List<ColumnReference> listStateParts() {
         return carried.stream().map(NamedExpression::toReference).toList();
     }
 

@@ -39,7 +39,16 @@ public sealed interface PhysicalOperator {
     /** Keeps or removes each row as it arrives, so it requires no grouping or order, and preserves both. */
     sealed interface RowWise extends PhysicalOperator {}
 
-    /** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
+    /** Keeps state for each value of its keys, which checkpoints store under the ID of its node. */
+sealed interface Stateful extends PhysicalOperator {
+/** Returns where the state of a key lives. Its expressions are among the operator's keys. */
+Routing placement();
+
+/** Returns what the state holds. An operator with the same node ID needs no further state if it lists nothing else. */
+List<?> listStateParts();
+}
+
+/** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
     record Filter(Expression predicate) implements RowWise {}
 
     /** Removes and reports rows with an error in {@code expressions}, so that keys and arguments hold none. */
@@ -95,11 +104,15 @@ public sealed interface PhysicalOperator {
     /**
      * Appends one column per call. Requires the {@link MergeOrder} of {@code keys}, and preserves it.
      *
-     * @param placement where the state of a key lives; its expressions are among {@code keys}
      * @param keyTimeoutNanos a key without a row for longer than this never has another; {@code Long.MAX_VALUE} if any may
      */
-    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos)
-            implements PhysicalOperator {
+    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos) implements Stateful {
+@Override
+public List<?> listStateParts() {
+return calls;
+}
+
+
         /** Returns how long a row can stay in a frame, or {@code Long.MAX_VALUE} if time does not bound that. */
         public long getLongestFrameNanos() {
             return calls.stream()
@@ -150,7 +163,6 @@ public sealed interface PhysicalOperator {
     /**
      * Combines the partial aggregates with the calls' names, and emits final windows in the order of their ends.
      *
-     * @param placement where the state of a key lives; its expressions are among those of {@code keys}
      * @param ordered true if the partial aggregates come from an ordered {@link PaneAggregate} of the same stage
      */
     record WindowMerge(
@@ -160,8 +172,7 @@ public sealed interface PhysicalOperator {
             ColumnReference windowEnd,
             List<AggregateCall> calls,
             Routing placement,
-            boolean ordered)
-            implements PhysicalOperator {
+            boolean ordered) implements Stateful {
         public WindowMerge(
                 Window window,
                 List<NamedExpression> keys,
@@ -172,20 +183,26 @@ public sealed interface PhysicalOperator {
             this(window, keys, windowStart, windowEnd, calls, placement, false);
         }
 
-        public WindowMerge withOrderedInput() {
+        
+@Override
+public List<?> listStateParts() {
+return calls;
+}
+
+public WindowMerge withOrderedInput() {
             return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true);
         }
     }
 
     /** Keeps state that the time slices of a key cannot share, so it requires all rows of a key in the task of its owner. */
-    sealed interface WholeKey extends PhysicalOperator permits TopRows, SessionStarts, SessionGroups, FilledWindows {
+    sealed interface WholeKey extends Stateful permits TopRows, SessionStarts, SessionGroups, FilledWindows {
         List<Expression> keys();
 
-        /** Returns where the state of a key lives. Its expressions are among {@link #keys}. */
-        Routing placement();
+        
 
         /** Returns the output columns that are part of the state only while a query needs them. */
-        List<ColumnReference> listStoredColumns();
+        @Override
+List<ColumnReference> listStateParts();
 
         /** Returns the operator that serves the consumers of this one and of {@code other}, which has the same node ID. */
         WholeKey addColumnsOf(WholeKey other);
@@ -226,7 +243,6 @@ public sealed interface PhysicalOperator {
      * {@link MergeOrder} of {@code keys} in both inputs, and emits each key's results together and in order.
      *
      * @param keys the columns that both inputs supply
-     * @param placement where the state of a key lives; its expressions are among {@code keys}
      */
     record Join(
             List<List<NamedExpression>> inputColumns,
@@ -234,8 +250,7 @@ public sealed interface PhysicalOperator {
             JoinRange range,
             Expression condition,
             boolean outer,
-            Routing placement)
-            implements Combining {
+            Routing placement) implements Combining, Stateful {
         public static final ColumnReference LEFT_TIME = new ColumnReference("$left_time", TIME.type());
 
         /** Is NULL exactly if the left row has no match. */
@@ -249,7 +264,13 @@ public sealed interface PhysicalOperator {
             return new Join(newInputColumns, keys, range, condition, outer, placement);
         }
 
-        /** Returns {@code keys} as expressions over the input at {@code inputIndex}. */
+        
+@Override
+public List<?> listStateParts() {
+return Stream.concat(inputColumns.stream().flatMap(List::stream), Stream.of(range)).toList();
+}
+
+/** Returns {@code keys} as expressions over the input at {@code inputIndex}. */
         public List<Expression> listInputKeys(int inputIndex) {
             return Expressions.substituteAll(
                     keys,

@@ -21,7 +21,7 @@ public record SessionGroups(
     }
 
     @Override
-    public List<ColumnReference> listStoredColumns() {
+    public List<ColumnReference> listStateParts() {
         return calls.stream().map(AggregateCall::toReference).toList();
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 public record SessionStarts(long gapNanos, List<Expression> keys, ColumnReference sessionStart, Routing placement)
         implements PhysicalOperator.WholeKey {
     @Override
-    public List<ColumnReference> listStoredColumns() {
+    public List<ColumnReference> listStateParts() {
         return List.of();
     }
 

@@ -26,13 +26,13 @@ public record TopRows(
         Routing placement)
         implements PhysicalOperator.WholeKey {
     @Override
-    public List<ColumnReference> listStoredColumns() {
+    public List<ColumnReference> listStateParts() {
         return columns;
     }
 
     @Override
     public TopRows addColumnsOf(WholeKey other) {
-        return withColumns(WholeKey.uniteLists(columns, other.listStoredColumns()));
+        return withColumns(WholeKey.uniteLists(columns, other.listStateParts()));
     }
 
     public TopRows withColumns(List<ColumnReference> newColumns) {

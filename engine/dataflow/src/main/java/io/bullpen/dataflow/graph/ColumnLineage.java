@@ -47,8 +47,8 @@ record ColumnLineage(
                 pane.keys().stream()
                         .filter(key -> partitionColumns.contains(key.expression()))
                         .forEach(key -> renamed.add(key.toReference()));
-            case SessionGroups sessions -> computed.addAll(sessions.listStoredColumns());
-            case FilledWindows filled -> computed.addAll(filled.listStoredColumns());
+            case SessionGroups sessions -> computed.addAll(sessions.listStateParts());
+            case FilledWindows filled -> computed.addAll(filled.listStateParts());
             case TopRows top -> {
                 return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
             }

@@ -213,11 +213,7 @@ final class GraphBuilder {
         }
         NodeOutput input = getInput(node);
         switch (node.operator()) {
-            case PhysicalOperator.Over _,
-                    PhysicalOperator.Join _,
-                    PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.WindowMerge _,
-                    PhysicalOperator.WholeKey _,
+            case PhysicalOperator.Stateful _, PhysicalOperator.PaneAggregate _,
                     PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
@@ -339,10 +335,7 @@ final class GraphBuilder {
                         exchange,
                         shareChannel(exchange, input, createGuard(node).queryIds()),
                         downstream);
-            case PhysicalOperator.Over _,
-                    PhysicalOperator.Join _,
-                    PhysicalOperator.WindowMerge _,
-                    PhysicalOperator.WholeKey _ -> addStatefulNode(node, input, downstream);
+            case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
@@ -371,23 +364,23 @@ final class GraphBuilder {
         };
     }
 
-    private Operator addStatefulNode(PhysicalNode node, NodeOutput input, BatchConsumer downstream) {
+    private Operator addStatefulNode(String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
         StatefulNode predecessor =
-                previous == null ? null : previous.statefulNodes().get(node.id());
+                previous == null ? null : previous.statefulNodes().get(nodeId);
         StatefulNode stateful =
-                predecessor != null && predecessor.tryReattach(node.operator(), input, downstream, memory)
+                predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
                         ? predecessor
                         : new StatefulNode(
-                                node,
+                                nodeId, operator,
                                 new OperatorLinks(input, downstream),
                                 keys -> shareKeyTable(input, keys),
                                 memory,
                                 predecessor);
-        if (node.operator() instanceof PhysicalOperator.WindowMerge merge) {
+        if (operator instanceof PhysicalOperator.WindowMerge merge) {
             // A reattached operator's table stays available to later plans.
             shareKeyTable(input, merge.keys());
         }
-        statefulNodes.put(node.id(), stateful);
+        statefulNodes.put(nodeId, stateful);
         stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful;
     }

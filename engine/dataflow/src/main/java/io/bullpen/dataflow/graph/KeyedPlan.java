@@ -30,8 +30,8 @@ record KeyedPlan(
 
     private static final double MAX_COLD_SECONDS = 60;
 
-    static KeyedPlan of(PhysicalNode node) {
-        return switch (node.operator()) {
+    static KeyedPlan of(PhysicalOperator.Stateful operator) {
+return switch (operator) {
             case PhysicalOperator.WindowMerge merge ->
                 new KeyedPlan(
                         merge.keys().stream().map(NamedExpression::expression).toList(),
@@ -55,14 +55,6 @@ record KeyedPlan(
                         join.placement(),
                         null,
                         join.range().getRetentionNanos());
-            case PhysicalOperator.Scan _,
-                    PhysicalOperator.Union _,
-                    PhysicalOperator.RowWise _,
-                    PhysicalOperator.Exchange _,
-                    PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.RowNumber _,
-                    PhysicalOperator.Output _ ->
-                throw new IllegalArgumentException("node " + node.id() + " has no state");
         };
     }
 

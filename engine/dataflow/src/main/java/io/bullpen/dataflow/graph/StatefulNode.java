@@ -38,7 +38,8 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** A pass lets the other dataflows of its thread run after this many pages, which take a few milliseconds. */
     private static final int PAGES_PER_YIELD = 128;
 
-    private final PhysicalNode node;
+    private final String id;
+private final PhysicalOperator.Stateful operator;
     private final KeyedPlan plan;
     private final OperatorLinks links;
     private final BoundColumns keyColumns;
@@ -68,18 +69,19 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     /** Creates an empty operator, to which {@link #migrateState} later moves the state of {@code predecessor}. */
     StatefulNode(
-            PhysicalNode node,
+            String id, PhysicalOperator.Stateful operator,
             OperatorLinks links,
             Function<List<NamedExpression>, SharedKeyTable> keyTables,
             GraphMemory memory,
             @Nullable StatefulNode predecessor) {
-        KeyedPlan keyed = KeyedPlan.of(node);
+        KeyedPlan keyed = KeyedPlan.of(operator);
         super(
-                keyTable -> createOperator(node.operator(), keyTable, links),
+                keyTable -> createOperator(operator, keyTable, links),
                 keyed.sharedKeys(),
                 keyed.panes() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
                 memory);
-        this.node = node;
+        this.id = id;
+this.operator = operator;
         this.links = links;
         this.memory = memory;
         this.predecessor = predecessor;
@@ -90,17 +92,17 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     }
 
     private static StatefulOperator createOperator(
-            PhysicalOperator plan, SharedKeyTable keyTable, OperatorLinks links) {
+            PhysicalOperator.Stateful plan, SharedKeyTable keyTable, OperatorLinks links) {
         return switch (plan) {
             case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, keyTable, links, links);
             case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
             case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
-            default -> new OverOperator((PhysicalOperator.Over) plan, links, links);
+            case PhysicalOperator.Over over -> new OverOperator(over, links, links);
         };
     }
 
     String getId() {
-        return node.id();
+        return id;
     }
 
     /** Returns true until this node or a predecessor has restored state or begun a step. */
@@ -216,7 +218,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
 
     /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
     boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
-        if (!newPlan.equals(node.operator()) || !links.tryReattach(input, downstream)) {
+        if (!newPlan.equals(operator) || !links.tryReattach(input, downstream)) {
             return false;
         }
         memory = newMemory;

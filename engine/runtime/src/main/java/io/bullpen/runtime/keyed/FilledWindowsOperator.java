@@ -29,7 +29,7 @@ final class FilledWindowsOperator extends WholeKeyOperator {
     private final BoundColumns carriedColumns;
 
     FilledWindowsOperator(FilledWindows plan, InputBinder input, BatchConsumer downstream) {
-        List<ColumnReference> carried = plan.listStoredColumns();
+        List<ColumnReference> carried = plan.listStateParts();
         super(
                 plan.keys(),
                 Stream.concat(Stream.of(createWordColumn("$last_end")), carried.stream())
@@ -54,7 +54,7 @@ final class FilledWindowsOperator extends WholeKeyOperator {
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        int carriedIndex = plan.listStoredColumns().indexOf(column);
+        int carriedIndex = plan.listStateParts().indexOf(column);
         ColumnReader passed = input.bind(
                 carriedIndex < 0 ? column : plan.carried().get(carriedIndex).expression());
         output.defineColumn(column, target -> {

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -86,7 +87,7 @@ final class QuerySuccession {
             return writer.hasRecordedEnd()
                             || !draft.plan().getTimeRequirements().dependsOnlyOnWindows()
                             || !draft.plan()
-                                    .listNodes(LogicalNode.StreamJoin.class)
+                                    .listNodes(StreamJoinNode.class)
                                     .isEmpty()
                     ? rebuildState()
                     : switchAtBoundary();

@@ -1,5 +1,17 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -51,34 +63,34 @@ record Derivation(LogicalNode node, List<Span> spans) {
             List<OverCall> calls =
                     List.of(new OverCall(time, EARLIER_PEERS, 0), new OverCall(number, EARLIER_PEERS, 0));
             return new NumberedRows(
-                    new LogicalNode.Over(input, keys, calls, 0),
+                    new OverNode(input, keys, calls, 0),
                     new RowPosition(time.toReference(), number.toReference()));
         }
     }
 
     static Derivation of(LogicalNode node) {
         return switch (node) {
-            case LogicalNode.WindowAggregate aggregate ->
+            case WindowAggregateNode aggregate ->
                 deriveFromWindow(node, node, aggregate.windowStart(), aggregate.windowEnd());
-            case LogicalNode.SessionAggregate sessions ->
+            case SessionAggregateNode sessions ->
                 deriveFromWindow(node, node, sessions.windowStart(), sessions.windowEnd());
-            case LogicalNode.GapFill fill -> {
+            case GapFillNode fill -> {
                 var start = new NamedExpression(
                         "$carried_start", fill.getAggregate().windowStart());
                 var end =
                         new NamedExpression("$carried_end", fill.getAggregate().windowEnd());
-                var extended = new LogicalNode.GapFill(
+                var extended = new GapFillNode(
                         fill.input(), fill.windowCount(), Probe.concatenate(fill.carried(), List.of(start, end)));
                 yield deriveFromWindow(extended, fill.input(), start.toReference(), end.toReference());
             }
-            case LogicalNode.Over over -> deriveFromFrames(over);
-            case LogicalNode.WindowTopN _, LogicalNode.StreamJoin _ -> deriveFromRows(node);
-            case LogicalNode.RowTopN topN -> {
+            case OverNode over -> deriveFromFrames(over);
+            case WindowTopNNode _, StreamJoinNode _ -> deriveFromRows(node);
+            case RowTopNNode topN -> {
                 Derivation rows = deriveFromRows(node);
                 Set<ColumnReference> columns = Expressions.collectColumns(
                         Probe.concatenate(topN.columns(), rows.spans.getFirst().listExpressions()));
                 yield new Derivation(
-                        new LogicalNode.RowTopN(
+                        new RowTopNNode(
                                 rows.node.getInputs().getFirst(),
                                 topN.window(),
                                 topN.keys(),
@@ -91,11 +103,11 @@ record Derivation(LogicalNode node, List<Span> spans) {
                                 topN.function()),
                         rows.spans);
             }
-            case LogicalNode.Scan _,
-                    LogicalNode.Filter _,
-                    LogicalNode.Project _,
-                    LogicalNode.LookupJoin _,
-                    LogicalNode.Union _ -> new Derivation(node, List.of());
+            case ScanNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    UnionNode _ -> new Derivation(node, List.of());
         };
     }
 
@@ -120,7 +132,7 @@ record Derivation(LogicalNode node, List<Span> spans) {
         return new Derivation(node.withInputs(inputs), spans);
     }
 
-    private static Derivation deriveFromFrames(LogicalNode.Over over) {
+    private static Derivation deriveFromFrames(OverNode over) {
         NumberedRows rows = NumberedRows.of(over.input(), over.keys(), "$input");
         RowPosition current = rows.position();
         List<OverCall> calls = new ArrayList<>(over.calls());
@@ -138,6 +150,6 @@ record Derivation(LogicalNode node, List<Span> spans) {
                     : current;
             spans.add(new Span(over, 0, over.keys(), first, last));
         }
-        return new Derivation(new LogicalNode.Over(rows.node(), over.keys(), calls, over.sessionGapNanos()), spans);
+        return new Derivation(new OverNode(rows.node(), over.keys(), calls, over.sessionGapNanos()), spans);
     }
 }

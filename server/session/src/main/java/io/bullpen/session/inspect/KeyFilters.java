@@ -1,5 +1,9 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -23,7 +27,7 @@ final class KeyFilters {
                 result = filterInputs(result, conjunct);
             }
         }
-        return new LogicalNode.Filter(result, predicate);
+        return new FilterNode(result, predicate);
     }
 
     private static LogicalNode filterInputs(LogicalNode node, Expression predicate) {
@@ -34,8 +38,8 @@ final class KeyFilters {
             if (sources.keySet().containsAll(columns)) {
                 Expression translated = Expressions.substitute(predicate, sources);
                 LogicalNode input = filterInputs(inputs.get(index), translated);
-                boolean holdsRows = !node.getInputRequirements().isEmpty() && !(node instanceof LogicalNode.GapFill);
-                inputs.set(index, holdsRows ? new LogicalNode.Filter(input, translated) : input);
+                boolean holdsRows = !node.getInputRequirements().isEmpty() && !(node instanceof GapFillNode);
+                inputs.set(index, holdsRows ? new FilterNode(input, translated) : input);
             }
         }
         return node.withInputs(inputs);
@@ -45,11 +49,11 @@ final class KeyFilters {
     private static Map<Expression, Expression> mapToInput(
             LogicalNode node, int inputIndex, Set<ColumnReference> columns) {
         Map<Expression, Expression> sources = new HashMap<>();
-        if (node instanceof LogicalNode.Project project) {
+        if (node instanceof ProjectNode project) {
             project.columns().forEach(column -> sources.put(column.toReference(), column.expression()));
         } else if (node.getInputRequirements().isEmpty()) {
             columns.stream()
-                    .filter(column -> !(node instanceof LogicalNode.LookupJoin join
+                    .filter(column -> !(node instanceof LookupJoinNode join
                             && join.columnNames().contains(column.name())))
                     .forEach(column -> sources.put(column, column));
         } else {

@@ -1,5 +1,16 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
@@ -30,7 +41,7 @@ record Probe(LogicalNode node, LogicalNode base, SequencedMap<Expression, Expres
 
     /** Returns a probe for each scan or keyed operator whose rows reach {@code node} without passing another. */
     static List<Probe> listProbes(LogicalNode node, Function<LogicalNode, Probe> baseProbes) {
-        if (node instanceof LogicalNode.Scan || !node.getInputRequirements().isEmpty()) {
+        if (node instanceof ScanNode || !node.getInputRequirements().isEmpty()) {
             return List.of(baseProbes.apply(node));
         }
         return IntStream.range(0, node.getInputs().size())
@@ -43,10 +54,10 @@ record Probe(LogicalNode node, LogicalNode base, SequencedMap<Expression, Expres
     /** Returns the key of a scan or keyed operator, over its output. */
     static List<Expression> listKeys(LogicalNode base) {
         return switch (base) {
-            case LogicalNode.Scan _ -> List.of();
-            case LogicalNode.WindowAggregate aggregate -> NamedExpression.toReferences(aggregate.keys());
-            case LogicalNode.SessionAggregate sessions -> NamedExpression.toReferences(sessions.keys());
-            default -> base.getInputRequirements().getFirst().groupKeys();
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _ -> List.of();
+            case WindowAggregateNode aggregate -> NamedExpression.toReferences(aggregate.keys());
+            case SessionAggregateNode sessions -> NamedExpression.toReferences(sessions.keys());
+            case OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ -> base.getInputRequirements().getFirst().groupKeys();
         };
     }
 
@@ -55,27 +66,27 @@ record Probe(LogicalNode node, LogicalNode base, SequencedMap<Expression, Expres
     }
 
     private Probe extendTo(LogicalNode consumer, int inputIndex) {
-        if (consumer instanceof LogicalNode.Project project) {
+        if (consumer instanceof ProjectNode project) {
             List<NamedExpression> added = new ArrayList<>();
             SequencedMap<Expression, Expression> projected = new LinkedHashMap<>();
             values.forEach((original, value) -> {
                 added.add(new NamedExpression("$probe" + added.size(), value));
                 projected.put(original, added.getLast().toReference());
             });
-            return new Probe(new LogicalNode.Project(node, concatenate(project.columns(), added)), base, projected);
+            return new Probe(new ProjectNode(node, concatenate(project.columns(), added)), base, projected);
         }
         List<LogicalNode> inputs = IntStream.range(0, consumer.getInputs().size())
                 .mapToObj(index -> index == inputIndex
                         ? node
-                        : appendNulls((LogicalNode.Project) consumer.getInputs().get(index)))
+                        : appendNulls((ProjectNode) consumer.getInputs().get(index)))
                 .toList();
         return new Probe(consumer.withInputs(inputs), base, values);
     }
 
-    private LogicalNode appendNulls(LogicalNode.Project branch) {
+    private LogicalNode appendNulls(ProjectNode branch) {
         List<NamedExpression> nulls = values.values().stream()
                 .map(value -> new NamedExpression(((ColumnReference) value).name(), new Literal(null, value.type())))
                 .toList();
-        return new LogicalNode.Project(branch.input(), concatenate(branch.columns(), nulls));
+        return new ProjectNode(branch.input(), concatenate(branch.columns(), nulls));
     }
 }

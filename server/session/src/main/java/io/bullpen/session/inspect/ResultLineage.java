@@ -1,5 +1,7 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.Column;
@@ -74,7 +76,7 @@ public final class ResultLineage implements ResultCursor<List<@Nullable Object>>
         pendingPasses.push(this::reportResultCounts);
         for (QueryEntry version : query.listWriters().reversed()) {
             LogicalNode selected = condition.selectResults(version.query().plan());
-            var written = new LogicalNode.Filter(
+            var written = new FilterNode(
                     selected, new TimeRange(version.outputStartNanos(), version.endNanos() - 1).toPredicate());
             replay.includeLateRecords(written)
                     .ifPresent(lateReplay -> traceResults(new Trace(lateReplay, version, Outcome.LATE), written));
@@ -154,7 +156,7 @@ public final class ResultLineage implements ResultCursor<List<@Nullable Object>>
                     for (List<@Nullable Object> row : batch) {
                         if (row.getFirst() != null && selector.test(row.subList(probed.size(), row.size()))) {
                             spans.forEach(span -> addSpan(span, probed, row, inputs));
-                            if (probe.base() instanceof LogicalNode.Scan scan) {
+                            if (probe.base() instanceof ScanNode scan) {
                                 describeRecord(trace, scan.table(), row).ifPresent(found::add);
                             }
                         }
@@ -167,7 +169,7 @@ public final class ResultLineage implements ResultCursor<List<@Nullable Object>>
         Derivation derivation = Derivation.of(base);
         List<Expression> values = new ArrayList<>(List.of(BRANCH_MARKER));
         derivation.spans().forEach(span -> values.addAll(span.listExpressions()));
-        if (base instanceof LogicalNode.Scan scan) {
+        if (base instanceof ScanNode scan) {
             values.add(PhysicalOperator.SEQUENCE);
             scan.table().columns().forEach(column -> values.add(new ColumnReference(column.name(), column.type())));
         }

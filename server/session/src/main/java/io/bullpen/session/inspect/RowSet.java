@@ -1,5 +1,16 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -50,11 +61,11 @@ final class RowSet {
     /** Returns the expressions besides the keys in which an error makes the operator remove a row. */
     List<Expression> listArguments() {
         List<AggregateCall> calls = switch (consumer) {
-            case LogicalNode.WindowAggregate aggregate -> aggregate.calls();
-            case LogicalNode.SessionAggregate sessions -> sessions.calls();
-            case LogicalNode.Over over ->
+            case WindowAggregateNode aggregate -> aggregate.calls();
+            case SessionAggregateNode sessions -> sessions.calls();
+            case OverNode over ->
                 over.calls().stream().map(OverCall::aggregate).toList();
-            default -> List.of();
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> List.of();
         };
         return calls.stream()
                 .flatMap(call -> call.listInputs().stream())

@@ -1,5 +1,16 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -43,11 +54,11 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
             if (!replay.skipsRecords(inputs.getLast(), startNanos, origin)) {
                 break;
             }
-            inputs.add(new LogicalNode.Filter(
+            inputs.add(new FilterNode(
                     inputs.removeLast(), TimeRange.startingAt(startNanos).toPredicate()));
             LogicalNode limited = limitInputs(node.withInputs(inputs), times);
             if (!replay.hasRows(
-                    new LogicalNode.Filter(selectUncertainRows(limited, startNanos), times.toPredicate()), origin)) {
+                    new FilterNode(selectUncertainRows(limited, startNanos), times.toPredicate()), origin)) {
                 return limited;
             }
         }
@@ -68,24 +79,24 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
             return Long.MAX_VALUE;
         }
         return switch (node) {
-            case LogicalNode.Over over when over.sessionGapNanos() > 0 -> over.sessionGapNanos();
-            case LogicalNode.Over over ->
+            case OverNode over when over.sessionGapNanos() > 0 -> over.sessionGapNanos();
+            case OverNode over ->
                 over.getTimeRequirements().frames().stream()
                         .filter(frame -> frame.unit() == Frame.Unit.RANGE || frame.preceding() == Frame.UNBOUNDED)
                         .mapToLong(Frame::preceding)
                         .reduce(0, Math::max);
-            case LogicalNode.SessionAggregate sessions -> sessions.gapNanos();
-            case LogicalNode.StreamJoin join when join.range().asOf() -> 0;
-            default -> Long.MAX_VALUE;
+            case SessionAggregateNode sessions -> sessions.gapNanos();
+            case StreamJoinNode join when join.range().asOf() -> 0;
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, WindowAggregateNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> Long.MAX_VALUE;
         };
     }
 
     /** Selects the results of {@code node} that an input row before {@code startNanos} could change. */
     private static LogicalNode selectUncertainRows(LogicalNode node, long startNanos) {
         return switch (node) {
-            case LogicalNode.SessionAggregate sessions ->
-                new LogicalNode.Filter(node, buildLessThan(sessions.windowStart(), startNanos + sessions.gapNanos()));
-            case LogicalNode.Over over
+            case SessionAggregateNode sessions ->
+                new FilterNode(node, buildLessThan(sessions.windowStart(), startNanos + sessions.gapNanos()));
+            case OverNode over
             when over.sessionGapNanos() > 0 ->
                 selectFramesBelow(
                         over,
@@ -96,7 +107,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                                 PhysicalOperator.TIME.type()),
                         Frame.UNBOUNDED,
                         startNanos + over.sessionGapNanos());
-            case LogicalNode.Over over -> {
+            case OverNode over -> {
                 long precedingRows = over.getTimeRequirements().frames().stream()
                         .filter(frame -> frame.unit() == Frame.Unit.ROWS)
                         .mapToLong(Frame::preceding)
@@ -107,29 +118,29 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                         precedingRows,
                         precedingRows + 1);
             }
-            default -> selectUnmatchedRows((LogicalNode.StreamJoin) node);
+            default -> selectUnmatchedRows((StreamJoinNode) node);
         };
     }
 
     /** The other calls remain, because an error in their arguments removes a row from all frames. */
     private static LogicalNode selectFramesBelow(
-            LogicalNode.Over over, AggregateCall call, long precedingRows, long limit) {
+            OverNode over, AggregateCall call, long precedingRows, long limit) {
         List<OverCall> calls = new ArrayList<>(over.calls());
         calls.add(new OverCall(call, new Frame(Frame.Unit.ROWS, precedingRows), 0));
-        return new LogicalNode.Filter(
-                new LogicalNode.Over(over.input(), over.keys(), calls, over.sessionGapNanos()),
+        return new FilterNode(
+                new OverNode(over.input(), over.keys(), calls, over.sessionGapNanos()),
                 buildLessThan(call.toReference(), limit));
     }
 
-    private static LogicalNode selectUnmatchedRows(LogicalNode.StreamJoin join) {
+    private static LogicalNode selectUnmatchedRows(StreamJoinNode join) {
         List<NamedExpression> columns = new ArrayList<>();
         Expressions.collectColumns(join.rightKeys())
                 .forEach(column -> columns.add(new NamedExpression(column.name(), column)));
         columns.add(new NamedExpression("$match_time", PhysicalOperator.TIME));
-        return new LogicalNode.Filter(
-                new LogicalNode.StreamJoin(
+        return new FilterNode(
+                new StreamJoinNode(
                         join.left(),
-                        new LogicalNode.Project(join.right(), columns),
+                        new ProjectNode(join.right(), columns),
                         join.leftKeys(),
                         join.rightKeys(),
                         join.range(),

@@ -1,5 +1,9 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
@@ -99,7 +103,7 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
 
     /** A window without rows has no result, but an aggregation without GROUP BY has one. */
     private List<List<@Nullable Object>> listResultsOfEmptyInput() {
-        if (!(node instanceof LogicalNode.WindowAggregate aggregate)
+        if (!(node instanceof WindowAggregateNode aggregate)
                 || !aggregate.keys().isEmpty()) {
             return List.of();
         }
@@ -114,7 +118,7 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
     private static LogicalPlan buildPlan(LogicalNode node, List<Column> inputColumns) {
         List<Column> scanned =
                 Stream.concat(inputColumns.stream(), Stream.of(TIME_COLUMN)).toList();
-        LogicalNode scan = new LogicalNode.Scan(new StreamTable(
+        LogicalNode scan = new ScanNode(new StreamTable(
                 "",
                 scanned,
                 inputColumns.size(),
@@ -127,25 +131,25 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
                 Collections.emptySortedMap()));
         List<ColumnReference> results = new ArrayList<>();
         LogicalNode operator = switch (node) {
-            case LogicalNode.LookupJoin join -> {
+            case LookupJoinNode join -> {
                 List<String> names = join.columnNames();
                 inputColumns.forEach(column -> results.add(new ColumnReference(column.name(), column.type())));
                 for (int index = 0; index < names.size(); index++) {
                     results.add(new ColumnReference(
                             names.get(index), join.table().columns().get(index).type()));
                 }
-                yield new LogicalNode.LookupJoin(scan, join.table(), join.keys(), names, join.outer());
+                yield new LookupJoinNode(scan, join.table(), join.keys(), names, join.outer());
             }
-            case LogicalNode.WindowAggregate groups -> {
+            case WindowAggregateNode groups -> {
                 groups.keys().forEach(key -> results.add(key.toReference()));
                 groups.calls().forEach(call -> results.add(call.toReference()));
-                yield new LogicalNode.WindowAggregate(
+                yield new WindowAggregateNode(
                         scan, groups.window(), groups.keys(), groups.windowStart(), groups.windowEnd(), groups.calls());
             }
             default -> throw new IllegalArgumentException(node.getClass().getSimpleName() + " needs an event time");
         };
         return new LogicalPlan(
-                new LogicalNode.Project(
+                new ProjectNode(
                         operator,
                         results.stream()
                                 .map(column -> new NamedExpression(column.name(), column))

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
@@ -208,7 +209,7 @@ public final class Replay {
         values.forEach(value -> columns.add(new NamedExpression("column" + (columns.size() + 1), value)));
         columns.add(new NamedExpression("event_time", PhysicalOperator.TIME));
         return new LogicalPlan(
-                new LogicalNode.Project(node, columns),
+                new ProjectNode(node, columns),
                 columns.stream()
                         .map(column ->
                                 new Column(column.name(), column.expression().type(), true))

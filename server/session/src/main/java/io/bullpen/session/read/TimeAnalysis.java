@@ -1,5 +1,17 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -28,7 +40,7 @@ public final class TimeAnalysis {
 
     /** Returns true if a predicate in {@code plan} bounds an event time. */
     public static boolean hasTimeBound(LogicalPlan plan) {
-        return plan.listNodes(LogicalNode.Filter.class).stream()
+        return plan.listNodes(FilterNode.class).stream()
                 .anyMatch(filter -> !boundOutputTimes(filter).equals(TimeRange.ALL));
     }
 
@@ -38,11 +50,11 @@ public final class TimeAnalysis {
                 .mapToObj(index -> boundOutputTimes(node.getInputs().get(index)).minus(boundInputShift(node, index)))
                 .toList();
         return switch (node) {
-            case LogicalNode.Filter filter ->
+            case FilterNode filter ->
                 inputs.getFirst().intersect(boundTimes(filter.predicate(), true, filter.input()));
-            case LogicalNode.Union _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
-            case LogicalNode.StreamJoin join when join.outer() -> inputs.getFirst();
-            default -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
+            case UnionNode _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
+            case StreamJoinNode join when join.outer() -> inputs.getFirst();
+            case ScanNode _, ProjectNode _, LookupJoinNode _, OverNode _, WindowAggregateNode _, SessionAggregateNode _, GapFillNode _, RowTopNNode _, WindowTopNNode _, StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
         };
     }
 
@@ -55,7 +67,7 @@ public final class TimeAnalysis {
 
     private static void collectSourceTimes(LogicalNode node, TimeRange required, Map<String, TimeRange> timesByStream) {
         TimeRange times = required.intersect(boundOutputTimes(node));
-        if (node instanceof LogicalNode.Scan scan) {
+        if (node instanceof ScanNode scan) {
             timesByStream.merge(scan.table().name(), times, TimeRange::span);
         }
         for (int index = 0; index < node.getInputs().size(); index++) {
@@ -66,7 +78,7 @@ public final class TimeAnalysis {
     /** Bounds the times of the rows in one input of {@code node} that affect its results at {@code outputTimes}. */
     static TimeRange boundInputTimes(LogicalNode node, int inputIndex, TimeRange outputTimes) {
         TimeRange times = outputTimes.plus(boundInputShift(node, inputIndex));
-        return node instanceof LogicalNode.Over || node instanceof LogicalNode.SessionAggregate
+        return node instanceof OverNode || node instanceof SessionAggregateNode
                 ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
                 : times;
     }
@@ -74,11 +86,11 @@ public final class TimeAnalysis {
     /** Bounds the time of an input row minus that of its result. Of a frame or a session, only the last row counts. */
     private static TimeRange boundInputShift(LogicalNode node, int inputIndex) {
         return switch (node) {
-            case LogicalNode.WindowAggregate aggregate -> boundWindowShift(aggregate.window());
-            case LogicalNode.RowTopN topN -> boundWindowShift(topN.window());
-            case LogicalNode.SessionAggregate _, LogicalNode.GapFill _ ->
+            case WindowAggregateNode aggregate -> boundWindowShift(aggregate.window());
+            case RowTopNNode topN -> boundWindowShift(topN.window());
+            case SessionAggregateNode _, GapFillNode _ ->
                 new TimeRange(-node.getTimeRequirements().idleNanos(), 0);
-            case LogicalNode.StreamJoin join -> {
+            case StreamJoinNode join -> {
                 JoinRange range = join.range();
                 long delayNanos = range.getDelayNanos();
                 TimeRange left =
@@ -88,13 +100,13 @@ public final class TimeAnalysis {
                         : left.plus(new TimeRange(range.lowerNanos(), range.upperNanos()))
                                 .intersect(new TimeRange(Long.MIN_VALUE, 0));
             }
-            case LogicalNode.Scan _,
-                    LogicalNode.Filter _,
-                    LogicalNode.Project _,
-                    LogicalNode.LookupJoin _,
-                    LogicalNode.Union _,
-                    LogicalNode.Over _,
-                    LogicalNode.WindowTopN _ -> TimeRange.ZERO;
+            case ScanNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    UnionNode _,
+                    OverNode _,
+                    WindowTopNNode _ -> TimeRange.ZERO;
         };
     }
 
@@ -181,31 +193,30 @@ public final class TimeAnalysis {
         }
         TimeRange windowEnd = new TimeRange(1, 1);
         return switch (node) {
-            case LogicalNode.Scan(StreamTable table) ->
+            case ScanNode(StreamTable table) ->
                 table.columns().get(table.timeColumnIndex()).name().equals(column.name())
                         ? TimeRange.ZERO
                         : TimeRange.ALL;
-            case LogicalNode.Project project -> boundNamedOffset(column, project.columns(), node);
-            case LogicalNode.WindowAggregate aggregate
+            case ProjectNode project -> boundNamedOffset(column, project.columns(), node);
+            case WindowAggregateNode aggregate
             when column.equals(aggregate.windowStart()) -> boundStartOffset(aggregate.window());
-            case LogicalNode.WindowAggregate aggregate ->
+            case WindowAggregateNode aggregate ->
                 column.equals(aggregate.windowEnd()) ? windowEnd : boundNamedOffset(column, aggregate.keys(), node);
-            case LogicalNode.SessionAggregate sessions
+            case SessionAggregateNode sessions
             when column.equals(sessions.windowStart()) -> new TimeRange(Long.MIN_VALUE, 0);
-            case LogicalNode.SessionAggregate sessions ->
+            case SessionAggregateNode sessions ->
                 column.equals(sessions.windowEnd()) ? windowEnd : boundNamedOffset(column, sessions.keys(), node);
-            case LogicalNode.RowTopN topN when column.equals(topN.windowStart()) -> boundStartOffset(topN.window());
-            case LogicalNode.RowTopN topN when column.equals(topN.windowEnd()) -> windowEnd;
-            case LogicalNode.GapFill fill
+            case RowTopNNode topN when column.equals(topN.windowStart()) -> boundStartOffset(topN.window());
+            case RowTopNNode topN when column.equals(topN.windowEnd()) -> windowEnd;
+            case GapFillNode fill
             when column.equals(fill.getAggregate().windowStart())
                     || column.equals(fill.getAggregate().windowEnd()) -> boundColumnOffset(column, fill.input());
-            case LogicalNode.Union union ->
+            case UnionNode union ->
                 union.inputs().stream()
                         .map(input -> boundColumnOffset(column, input))
                         .reduce(TimeRange.EMPTY, TimeRange::span);
             // The input of a join that lacks the column does not bound it.
-            default ->
-                IntStream.range(0, node.getInputs().size())
+            case FilterNode _, LookupJoinNode _, OverNode _, GapFillNode _, RowTopNNode _, WindowTopNNode _, StreamJoinNode _ -> IntStream.range(0, node.getInputs().size())
                         .mapToObj(index -> boundColumnOffset(
                                         column, node.getInputs().get(index))
                                 .plus(boundInputShift(node, index)))

@@ -1,5 +1,6 @@
 package io.bullpen.session.select;
 
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -18,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class FirstRows implements ResultCursor<List<@Nullable Object>> {
     private static final int MAX_KEY_COUNT = 100_000;
 
-    private final LogicalNode.WindowTopN node;
+    private final WindowTopNNode node;
     private final List<Column> columns;
     private final ResultCursor<List<@Nullable Object>> source;
 
-    FirstRows(LogicalNode.WindowTopN node, List<Column> columns, ResultCursor<List<@Nullable Object>> source) {
+    FirstRows(WindowTopNNode node, List<Column> columns, ResultCursor<List<@Nullable Object>> source) {
         this.node = node;
         this.columns = columns;
         this.source = source;

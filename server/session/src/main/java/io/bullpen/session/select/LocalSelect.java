@@ -1,5 +1,11 @@
 package io.bullpen.session.select;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
@@ -29,9 +35,9 @@ public final class LocalSelect {
     /** Returns true if the query joins or groups rows, which takes as much memory as a preview. */
     public boolean needsOperators() {
         return query.plan().listNodes().stream()
-                .anyMatch(node -> node instanceof LogicalNode.LookupJoin
-                        || node instanceof LogicalNode.WindowAggregate
-                        || node instanceof LogicalNode.WindowTopN);
+                .anyMatch(node -> node instanceof LookupJoinNode
+                        || node instanceof WindowAggregateNode
+                        || node instanceof WindowTopNNode);
     }
 
     /** Returns the rows that satisfy {@code predicate}. They may have further values after those of {@code columns}. */
@@ -52,11 +58,11 @@ public final class LocalSelect {
 
     private Rows applyNode(LogicalNode node, Rows input) {
         return switch (node) {
-            case LogicalNode.Scan _ -> input;
-            case LogicalNode.Filter filter ->
+            case ScanNode _ -> input;
+            case FilterNode filter ->
                 new Rows(input.columns(), filterRows(input.cursor(), input.columns(), filter.predicate()));
-            case LogicalNode.Project project -> projectRows(input, project.columns());
-            case LogicalNode.WindowTopN topN ->
+            case ProjectNode project -> projectRows(input, project.columns());
+            case WindowTopNNode topN ->
                 new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor()));
             default -> {
                 OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog);

@@ -1,5 +1,6 @@
 package io.bullpen.faults.audit;
 
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.benchmark.ResultTimeReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.faults.history.PartitionHistory;
@@ -70,7 +71,7 @@ public final class ResultTimeline {
     private void readResults(String topic, StandingQuery query) {
         ResultTimeReader reader = Objects.requireNonNull(
                 ResultTimeReader.tryCreate(query.plan(), query.format()), topic + " has no time column");
-        boolean windowed = query.plan().listNodes().stream().anyMatch(LogicalNode.WindowAggregate.class::isInstance);
+        boolean windowed = query.plan().listNodes().stream().anyMatch(WindowAggregateNode.class::isInstance);
         List<SourceSummary> sources = query.plan().getStreams().stream()
                 .map(table -> Objects.requireNonNull(sourcesByTable.get(table.name())))
                 .toList();

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.logical.LogicalNode;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.Over}. */
+/** Implements {@link OverNode}. */
 final class FrameAggregation implements RowOperator {
     private final List<OverCall> calls;
     private final KeyedInput input;
@@ -23,7 +24,7 @@ final class FrameAggregation implements RowOperator {
     /** Oldest first. */
     private final SequencedMap<List<@Nullable Object>, Long> lastTimesByKey = new LinkedHashMap<>();
 
-    FrameAggregation(LogicalNode.Over node, Interpreter interpreter, Parallelism parallelism) {
+    FrameAggregation(OverNode node, Interpreter interpreter, Parallelism parallelism) {
         calls = node.calls();
         long frameNanos = calls.stream()
                 .map(OverCall::frame)

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
@@ -10,9 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.GapFill}. */
+/** Implements {@link GapFillNode}. */
 final class GapFilling implements RowOperator {
-    private final LogicalNode.GapFill node;
+    private final GapFillNode node;
     private final WindowCalendar calendar;
     private final List<Evaluator> carried;
     private final Map<List<@Nullable Object>, Gap> gapsByKey = new HashMap<>();
@@ -20,7 +21,7 @@ final class GapFilling implements RowOperator {
     /** The {@code remainingCount} windows from {@code window} on, which follow {@code result} unless its key has another. */
     private record Gap(EventRow result, WindowCalendar.Bounds window, int remainingCount) {}
 
-    GapFilling(LogicalNode.GapFill node, Interpreter interpreter) {
+    GapFilling(GapFillNode node, Interpreter interpreter) {
         this.node = node;
         calendar = new WindowCalendar(node.getAggregate().window());
         carried = interpreter.bindExpressions(RowOperators.listExpressions(node.carried()));

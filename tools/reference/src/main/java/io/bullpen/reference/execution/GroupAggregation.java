@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
@@ -11,7 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.WindowAggregate} by adding each row to every window that contains it. */
+/** Implements {@link WindowAggregateNode} by adding each row to every window that contains it. */
 final class GroupAggregation implements RowOperator {
     private final WindowCalendar calendar;
     private final List<AggregateCall> calls;
@@ -25,7 +26,7 @@ final class GroupAggregation implements RowOperator {
     private final Map<Long, Map<List<@Nullable Object>, GroupContents>> groupsByStart = new HashMap<>();
 
     GroupAggregation(
-            LogicalNode.WindowAggregate node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
+            WindowAggregateNode node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
         this.parallelism = parallelism;
         this.queryStartNanos = queryStartNanos;
         calendar = new WindowCalendar(node.window());

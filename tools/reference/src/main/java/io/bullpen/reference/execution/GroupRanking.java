@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
@@ -12,12 +13,12 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.WindowTopN}. The results of one window are the rows with one event time. */
+/** Implements {@link WindowTopNNode}. The results of one window are the rows with one event time. */
 final class GroupRanking implements RowOperator {
-    private final LogicalNode.TopN node;
+    private final TopNNode node;
     private final KeyedInput input;
 
-    GroupRanking(LogicalNode.TopN node, Interpreter interpreter) {
+    GroupRanking(TopNNode node, Interpreter interpreter) {
         this.node = node;
         input = new KeyedInput(
                 interpreter.bindExpressions(node.keys()),

@@ -1,5 +1,9 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -49,29 +53,29 @@ final class InputKeys {
     /** Returns the part of {@code node} that computes the columns in {@code names}. */
     private LogicalNode pruneNode(LogicalNode node, Set<String> names) {
         return switch (node) {
-            case LogicalNode.Scan scan -> {
+            case ScanNode scan -> {
                 List<Column> columns = scan.table().columns();
                 IntStream.range(0, columns.size())
                         .filter(index -> names.contains(columns.get(index).name()))
                         .forEach(sourceColumnIndexes::add);
                 yield scan;
             }
-            case LogicalNode.Filter filter -> pruneNode(filter.input(), names);
-            case LogicalNode.Project project -> {
+            case FilterNode filter -> pruneNode(filter.input(), names);
+            case ProjectNode project -> {
                 List<NamedExpression> columns = project.columns().stream()
                         .filter(column -> names.contains(column.name()))
                         .toList();
-                yield new LogicalNode.Project(
+                yield new ProjectNode(
                         pruneNode(project.input(), collectNames(RowOperators.listExpressions(columns))), columns);
             }
-            case LogicalNode.LookupJoin join
+            case LookupJoinNode join
             when Collections.disjoint(names, join.columnNames()) -> pruneNode(join.input(), names);
-            case LogicalNode.LookupJoin join -> {
+            case LookupJoinNode join -> {
                 Set<String> inputNames = collectNames(join.keys());
                 names.stream()
                         .filter(name -> !join.columnNames().contains(name))
                         .forEach(inputNames::add);
-                yield new LogicalNode.LookupJoin(
+                yield new LookupJoinNode(
                         pruneNode(join.input(), inputNames),
                         join.table(),
                         join.keys(),

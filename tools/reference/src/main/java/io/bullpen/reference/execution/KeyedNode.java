@@ -1,5 +1,17 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -15,19 +27,19 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
         List<KeyedNode> keyedNodes = new ArrayList<>();
         for (LogicalNode node : plan.listNodes()) {
             switch (node) {
-                case LogicalNode.Over over -> keyedNodes.add(new KeyedNode(node, over.input(), over.keys()));
-                case LogicalNode.WindowAggregate aggregate ->
+                case OverNode over -> keyedNodes.add(new KeyedNode(node, over.input(), over.keys()));
+                case WindowAggregateNode aggregate ->
                     keyedNodes.add(
                             new KeyedNode(node, aggregate.input(), RowOperators.listExpressions(aggregate.keys())));
-                case LogicalNode.WindowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
-                case LogicalNode.SessionAggregate sessions ->
+                case WindowTopNNode topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
+                case SessionAggregateNode sessions ->
                     keyedNodes.add(
                             new KeyedNode(node, sessions.input(), RowOperators.listExpressions(sessions.keys())));
-                case LogicalNode.RowTopN topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
-                case LogicalNode.StreamJoin join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
-                case LogicalNode.Union union ->
+                case RowTopNNode topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
+                case StreamJoinNode join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
+                case UnionNode union ->
                     keyedNodes.add(new KeyedNode(node, union.inputs().getFirst(), List.of()));
-                default -> {}
+                case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, GapFillNode _ -> {}
             }
         }
         return keyedNodes;

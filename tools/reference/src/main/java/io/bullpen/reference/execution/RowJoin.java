@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
@@ -16,9 +17,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.StreamJoin} by looking up the right rows of each left row. */
+/** Implements {@link StreamJoinNode} by looking up the right rows of each left row. */
 final class RowJoin implements RowSource {
-    private final LogicalNode.StreamJoin node;
+    private final StreamJoinNode node;
     private final JoinRange range;
     private final RowSource left;
     private final RowSource right;
@@ -38,7 +39,7 @@ final class RowJoin implements RowSource {
 
     private long previousWatermarkNanos = Long.MIN_VALUE;
 
-    RowJoin(LogicalNode.StreamJoin node, RowSource left, RowSource right) {
+    RowJoin(StreamJoinNode node, RowSource left, RowSource right) {
         this.node = node;
         this.left = left;
         this.right = right;

@@ -1,5 +1,18 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.UnaryNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -39,38 +52,38 @@ final class RowOperators {
                 .map(input -> createSource(input, startNanos))
                 .toList();
         return switch (node) {
-            case LogicalNode.Union _ -> createUnion(inputs);
-            case LogicalNode.StreamJoin join -> new RowJoin(join, inputs.getFirst(), inputs.getLast());
-            case LogicalNode.Scan scan ->
+            case UnionNode _ -> createUnion(inputs);
+            case StreamJoinNode join -> new RowJoin(join, inputs.getFirst(), inputs.getLast());
+            case ScanNode scan ->
                 appendOperator(
                         (rowsByStream, _) -> new RowOutput(
                                 rowsByStream.getOrDefault(scan.table().name(), List.of()), List.of()),
                         createOperator(node, startNanos));
-            default -> appendOperator(inputs.getFirst(), createOperator(node, startNanos));
+            case UnaryNode _ -> appendOperator(inputs.getFirst(), createOperator(node, startNanos));
         };
     }
 
     RowOperator createOperator(LogicalNode node, long startNanos) {
         return switch (node) {
-            case LogicalNode.Scan _ -> createScan(startNanos);
-            case LogicalNode.Union _, LogicalNode.StreamJoin _ ->
+            case ScanNode _ -> createScan(startNanos);
+            case UnionNode _, StreamJoinNode _ ->
                 throw new IllegalArgumentException("node has several inputs: " + node);
-            case LogicalNode.Filter filter -> createFilter(filter);
-            case LogicalNode.Project project -> createProject(project);
-            case LogicalNode.LookupJoin join -> createJoin(join);
-            case LogicalNode.Over over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
-            case LogicalNode.WindowAggregate aggregate ->
+            case FilterNode filter -> createFilter(filter);
+            case ProjectNode project -> createProject(project);
+            case LookupJoinNode join -> createJoin(join);
+            case OverNode over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
+            case WindowAggregateNode aggregate ->
                 new GroupAggregation(
                         aggregate,
                         createInterpreter(aggregate.input()),
                         startNanos + node.getDelayNanos(),
                         parallelism);
-            case LogicalNode.SessionAggregate sessions ->
+            case SessionAggregateNode sessions ->
                 new SessionAggregation(sessions, createInterpreter(sessions.input()), parallelism);
-            case LogicalNode.GapFill fill -> new GapFilling(fill, createInterpreter(fill.input()));
-            case LogicalNode.RowTopN topN ->
+            case GapFillNode fill -> new GapFilling(fill, createInterpreter(fill.input()));
+            case RowTopNNode topN ->
                 new RowRanking(topN, createInterpreter(topN.input()), startNanos + node.getDelayNanos());
-            case LogicalNode.WindowTopN topN -> new GroupRanking(topN, createInterpreter(topN.input()));
+            case WindowTopNNode topN -> new GroupRanking(topN, createInterpreter(topN.input()));
         };
     }
 
@@ -137,7 +150,7 @@ final class RowOperators {
         });
     }
 
-    private static RowOperator createFilter(LogicalNode.Filter filter) {
+    private static RowOperator createFilter(FilterNode filter) {
         Evaluator predicate = createInterpreter(filter.input()).bindExpression(filter.predicate());
         return (rows, _, output) -> rows.forEach(row -> {
             Object condition = predicate.evaluateRow(row.values());
@@ -149,14 +162,14 @@ final class RowOperators {
         });
     }
 
-    private static RowOperator createProject(LogicalNode.Project project) {
+    private static RowOperator createProject(ProjectNode project) {
         List<Evaluator> columns =
                 createInterpreter(project.input()).bindExpressions(listExpressions(project.columns()));
         return (rows, _, output) ->
                 rows.forEach(row -> output.addRow(row.withValues(Evaluator.evaluateAll(columns, row.values()))));
     }
 
-    private RowOperator createJoin(LogicalNode.LookupJoin join) {
+    private RowOperator createJoin(LookupJoinNode join) {
         List<Evaluator> keys = createInterpreter(join.input()).bindExpressions(join.keys());
         ReferenceHistory history = histories.computeIfAbsent(
                 join.table().name(), name -> new ReferenceHistory(Objects.requireNonNull(references.get(name), name)));
@@ -186,31 +199,31 @@ final class RowOperators {
 
     static Stream<String> streamColumnNames(LogicalNode node) {
         return switch (node) {
-            case LogicalNode.Union union -> streamColumnNames(union.inputs().getFirst());
-            case LogicalNode.StreamJoin join ->
+            case UnionNode union -> streamColumnNames(union.inputs().getFirst());
+            case StreamJoinNode join ->
                 Stream.concat(streamColumnNames(join.left()), streamColumnNames(join.right()));
-            case LogicalNode.Scan scan -> scan.table().columns().stream().map(Column::name);
-            case LogicalNode.Filter filter -> streamColumnNames(filter.input());
-            case LogicalNode.Project project -> project.columns().stream().map(NamedExpression::name);
-            case LogicalNode.LookupJoin join ->
+            case ScanNode scan -> scan.table().columns().stream().map(Column::name);
+            case FilterNode filter -> streamColumnNames(filter.input());
+            case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
+            case LookupJoinNode join ->
                 Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
-            case LogicalNode.Over over ->
+            case OverNode over ->
                 Stream.concat(
                         streamColumnNames(over.input()),
                         over.calls().stream().map(call -> call.aggregate().name()));
-            case LogicalNode.WindowAggregate aggregate ->
+            case WindowAggregateNode aggregate ->
                 streamGroupNames(aggregate.keys(), aggregate.windowStart(), aggregate.windowEnd(), aggregate.calls());
-            case LogicalNode.SessionAggregate sessions ->
+            case SessionAggregateNode sessions ->
                 streamGroupNames(sessions.keys(), sessions.windowStart(), sessions.windowEnd(), sessions.calls());
-            case LogicalNode.GapFill fill ->
+            case GapFillNode fill ->
                 Stream.concat(
                         streamColumnNames(fill.input()), fill.carried().stream().map(NamedExpression::name));
-            case LogicalNode.RowTopN topN ->
+            case RowTopNNode topN ->
                 Stream.concat(
                         streamColumnNames(topN.input()),
                         Stream.of(topN.windowStart(), topN.windowEnd(), topN.rank())
                                 .map(ColumnReference::name));
-            case LogicalNode.WindowTopN topN ->
+            case WindowTopNNode topN ->
                 Stream.concat(
                         streamColumnNames(topN.input()), Stream.of(topN.rank().name()));
         };

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Implements {@link LogicalNode.RowTopN} by adding each row to every window that contains it. */
+/** Implements {@link RowTopNNode} by adding each row to every window that contains it. */
 final class RowRanking implements RowOperator {
     private final GroupRanking ranking;
     private final WindowCalendar calendar;
@@ -17,7 +18,7 @@ final class RowRanking implements RowOperator {
     private final NavigableMap<WindowCalendar.Bounds, List<KeyedInput.Entry>> entriesByWindow =
             new TreeMap<>(Comparator.comparingLong(WindowCalendar.Bounds::endNanos));
 
-    RowRanking(LogicalNode.RowTopN node, Interpreter interpreter, long queryStartNanos) {
+    RowRanking(RowTopNNode node, Interpreter interpreter, long queryStartNanos) {
         this.queryStartNanos = queryStartNanos;
         ranking = new GroupRanking(node, interpreter);
         calendar = new WindowCalendar(node.window());

@@ -1,5 +1,6 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
@@ -8,15 +9,15 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Implements {@link LogicalNode.SessionAggregate}. */
+/** Implements {@link SessionAggregateNode}. */
 final class SessionAggregation implements RowOperator {
-    private final LogicalNode.SessionAggregate node;
+    private final SessionAggregateNode node;
     private final KeyedInput input;
     private final Map<List<@Nullable Object>, OpenSession> sessionsByKey = new HashMap<>();
 
     private record OpenSession(List<@Nullable Object> key, long startNanos, long endNanos, GroupContents contents) {}
 
-    SessionAggregation(LogicalNode.SessionAggregate node, Interpreter interpreter, Parallelism parallelism) {
+    SessionAggregation(SessionAggregateNode node, Interpreter interpreter, Parallelism parallelism) {
         this.node = node;
         input = new KeyedInput(
                 interpreter.bindExpressions(RowOperators.listExpressions(node.keys())),

@@ -1,5 +1,16 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -33,7 +44,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                 .mapToObj(index -> new NamedExpression("key" + index, keys.get(index)))
                 .toList();
         return new LogicalPlan(
-                new LogicalNode.Project(source, columns),
+                new ProjectNode(source, columns),
                 columns.stream()
                         .map(column ->
                                 new Column(column.name(), column.expression().type(), true))
@@ -46,12 +57,12 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
             return branches.add(new SourceBranch(node, keys));
         }
         return switch (node) {
-            case LogicalNode.Filter filter -> traceKeys(filter.input(), keys, branches);
-            case LogicalNode.Project project -> traceColumns(project.input(), project.columns(), keys, branches);
-            case LogicalNode.WindowAggregate window -> traceColumns(window.input(), window.keys(), keys, branches);
-            case LogicalNode.Over over -> over.keys().containsAll(keys) && traceKeys(over.input(), keys, branches);
-            case LogicalNode.Union union -> union.inputs().stream().allMatch(input -> traceKeys(input, keys, branches));
-            case LogicalNode.StreamJoin join ->
+            case FilterNode filter -> traceKeys(filter.input(), keys, branches);
+            case ProjectNode project -> traceColumns(project.input(), project.columns(), keys, branches);
+            case WindowAggregateNode window -> traceColumns(window.input(), window.keys(), keys, branches);
+            case OverNode over -> over.keys().containsAll(keys) && traceKeys(over.input(), keys, branches);
+            case UnionNode union -> union.inputs().stream().allMatch(input -> traceKeys(input, keys, branches));
+            case StreamJoinNode join ->
                 join.leftKeys().containsAll(keys)
                         && traceKeys(join.left(), keys, branches)
                         && traceKeys(
@@ -61,7 +72,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                                                 .get(join.leftKeys().indexOf(key)))
                                         .toList(),
                                 branches);
-            default -> false;
+            case ScanNode _, LookupJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ -> false;
         };
     }
 
@@ -76,10 +87,10 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
 
     private static boolean isStateless(LogicalNode node) {
         return switch (node) {
-            case LogicalNode.Scan _ -> true;
-            case LogicalNode.Filter _, LogicalNode.Project _, LogicalNode.LookupJoin _ ->
+            case ScanNode _ -> true;
+            case FilterNode _, ProjectNode _, LookupJoinNode _ ->
                 isStateless(node.getInputs().getFirst());
-            default -> false;
+            case OverNode _, WindowAggregateNode _, SessionAggregateNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> false;
         };
     }
 }

@@ -1,5 +1,9 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.execution.KeyedNode;
@@ -44,10 +48,10 @@ public final class QuerySample {
     /** Returns true if {@code plan} computes frames by key, and has a result row for every source row. */
     static boolean isUnfilteredFrame(LogicalPlan plan) {
         List<LogicalNode> nodes = plan.listNodes().stream()
-                .filter(node -> !(node instanceof LogicalNode.Scan || node instanceof LogicalNode.Project))
+                .filter(node -> !(node instanceof ScanNode || node instanceof ProjectNode))
                 .toList();
         return nodes.size() == 1
-                && nodes.getFirst() instanceof LogicalNode.Over over
+                && nodes.getFirst() instanceof OverNode over
                 && !over.keys().isEmpty();
     }
 
@@ -56,9 +60,9 @@ public final class QuerySample {
         for (KeyedNode keyed : KeyedNode.listNodes(plan)) {
             features.add(keyed.node().getClass());
             switch (keyed.node()) {
-                case LogicalNode.Over over ->
+                case OverNode over ->
                     over.calls().forEach(call -> features.add(call.aggregate().function()));
-                case LogicalNode.WindowAggregate window ->
+                case WindowAggregateNode window ->
                     window.calls().forEach(call -> features.add(call.function()));
                 default -> {}
             }

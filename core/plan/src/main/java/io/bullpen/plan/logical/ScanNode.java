@@ -1,0 +1,13 @@
+package io.bullpen.plan.logical;
+
+import java.util.List;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.data.Stored;
+/** Produces the accepted rows of {@code table}, under the table's column names. */
+@Stored("Scan")
+public record ScanNode(@Stored("table") StreamTable table) implements LogicalNode {
+    @Override
+    public LogicalNode withInputs(List<LogicalNode> inputs) {
+        return this;
+    }
+}

@@ -1,0 +1,6 @@
+package io.bullpen.plan.logical;
+
+/** A {@link LogicalNode} with one input. It is no subtype, because the direct subtypes are the stored types. */
+public interface UnaryNode {
+    LogicalNode input();
+}

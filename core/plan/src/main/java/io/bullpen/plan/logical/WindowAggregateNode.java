@@ -1,0 +1,37 @@
+package io.bullpen.plan.logical;
+
+import java.util.List;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.InputRequirements.Order;
+import io.bullpen.plan.expression.Window;
+/** Produces the keys, the window bounds and the calls, once for each window and key that has a row. */
+@Stored("WindowAggregate")
+public record WindowAggregateNode(
+        @Stored("input") LogicalNode input,
+        @Stored("window") Window window,
+        @Stored("keys") List<NamedExpression> keys,
+        @Stored("windowStart") ColumnReference windowStart,
+        @Stored("windowEnd") ColumnReference windowEnd,
+        @Stored("calls") List<AggregateCall> calls)
+        implements LogicalNode, UnaryNode {
+    @Override
+    public LogicalNode withInputs(List<LogicalNode> inputs) {
+        return new WindowAggregateNode(inputs.getFirst(), window, keys, windowStart, windowEnd, calls);
+    }
+
+    @Override
+    public List<InputRequirements> getInputRequirements() {
+        return List.of(new InputRequirements(
+                keys.stream().map(NamedExpression::expression).toList(),
+                calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? Order.COMPARED : Order.IGNORED,
+                List.of()));
+    }
+
+    @Override
+    public TimeRequirements getTimeRequirements() {
+        return new TimeRequirements(List.of(window), List.of());
+    }
+}
