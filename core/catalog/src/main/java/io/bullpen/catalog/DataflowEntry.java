@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.bullpen.data.Position;
 import io.bullpen.data.Stored;
@@ -128,20 +129,7 @@ public record DataflowEntry(
     }
 
     public DataflowEntry withGeneration(Generation newGeneration) {
-        return new DataflowEntry(
-                id,
-                table,
-                otherTables,
-                groupNumber,
-                startNanos,
-                startPoints,
-                sideOutputRanges,
-                sharedPoints,
-                primary,
-                archiveId,
-                merges,
-                newGeneration,
-                error);
+        return copyWith(copy -> copy.generation = newGeneration);
     }
 
     /** Returns true if its writers are fenced, and it has no tasks for now or for good. */
@@ -206,37 +194,14 @@ public record DataflowEntry(
                 .flatMap(input ->
                         input.qualifyPoints(input.equals(changed) ? points : input.selectPoints(sharedPoints)).stream())
                 .toList();
-        return new DataflowEntry(
-                id,
-                table,
-                otherTables,
-                groupNumber,
-                startNanos,
-                startPoints,
-                newRanges,
-                newPoints,
-                primary,
-                archiveId,
-                merges,
-                generation,
-                error);
+        return copyWith(copy -> {
+copy.sideOutputRanges = newRanges;
+copy.sharedPoints = newPoints;
+});
     }
 
     DataflowEntry withError(String newError) {
-        return new DataflowEntry(
-                id,
-                table,
-                otherTables,
-                groupNumber,
-                startNanos,
-                startPoints,
-                sideOutputRanges,
-                sharedPoints,
-                primary,
-                archiveId,
-                merges,
-                generation,
-                newError);
+        return copyWith(copy -> copy.error = newError);
     }
 
     /** Returns this entry with {@code merge} instead of any other merge of the same source. */
@@ -255,19 +220,21 @@ public record DataflowEntry(
     }
 
     private DataflowEntry withMerges(List<Merge> newMerges) {
-        return new DataflowEntry(
-                id,
-                table,
-                otherTables,
-                groupNumber,
-                startNanos,
-                startPoints,
-                sideOutputRanges,
-                sharedPoints,
-                primary,
-                archiveId,
-                newMerges,
-                generation,
-                error);
+        return copyWith(copy -> copy.merges = newMerges);
     }
+
+private DataflowEntry copyWith(Consumer<Copy> change) {
+Copy copy = new Copy();
+change.accept(copy);
+return new DataflowEntry(id, table, otherTables, groupNumber, startNanos, startPoints, copy.sideOutputRanges, copy.sharedPoints, primary, archiveId, copy.merges, copy.generation, copy.error);
+}
+
+/** The components that can change. */
+private final class Copy {
+Map<Integer, List<OffsetRange>> sideOutputRanges = sideOutputRanges();
+List<SourcePoint> sharedPoints = sharedPoints();
+List<Merge> merges = merges();
+@Nullable Generation generation = generation();
+@Nullable String error = error();
+}
 }

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.function.Consumer;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
@@ -95,98 +96,59 @@ public record QueryEntry(
     }
 
     public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
-        return new QueryEntry(
-                query,
-                dataflowId,
-                newEndNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                limits,
-                outputStartNanos,
-                startPoints,
-                newSuspension,
-                transfer);
+        return copyWith(copy -> {
+copy.endNanos = newEndNanos;
+copy.suspension = newSuspension;
+});
     }
 
     public QueryEntry withOutputStart(long newOutputStartNanos) {
-        return new QueryEntry(
-                query,
-                dataflowId,
-                endNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                limits,
-                newOutputStartNanos,
-                startPoints,
-                suspension,
-                transfer);
+        return copyWith(copy -> copy.outputStartNanos = newOutputStartNanos);
     }
 
     public QueryEntry withState(StandingQuery newQuery, StateTransfer newTransfer) {
-        return new QueryEntry(
-                newQuery,
-                dataflowId,
-                endNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                limits,
-                outputStartNanos,
-                startPoints,
-                suspension,
-                newTransfer);
+        return copyWith(copy -> {
+copy.query = newQuery;
+copy.transfer = newTransfer;
+});
     }
 
     public QueryEntry withDefinition(String newSql, SortedMap<String, String> newOptions, QueryLimits newLimits) {
-        return new QueryEntry(
-                query,
-                dataflowId,
-                endNanos,
-                topic,
-                newSql,
-                owner,
-                newOptions,
-                newLimits,
-                outputStartNanos,
-                startPoints,
-                suspension,
-                transfer);
+        return copyWith(copy -> {
+copy.sql = newSql;
+copy.options = newOptions;
+copy.limits = newLimits;
+});
     }
 
     QueryEntry withQuery(StandingQuery newQuery) {
-        return new QueryEntry(
-                newQuery,
-                dataflowId,
-                endNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                limits,
-                outputStartNanos,
-                startPoints,
-                suspension,
-                transfer);
+        return copyWith(copy -> copy.query = newQuery);
     }
 
     public QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
-        return new QueryEntry(
-                query,
-                newDataflowId,
-                endNanos,
-                topic,
-                sql,
-                owner,
-                options,
-                limits,
-                outputStartNanos,
-                newStartPoints,
-                suspension,
-                transfer);
+        return copyWith(copy -> {
+copy.dataflowId = newDataflowId;
+copy.startPoints = newStartPoints;
+});
     }
+
+private QueryEntry copyWith(Consumer<Copy> change) {
+Copy copy = new Copy();
+change.accept(copy);
+return new QueryEntry(copy.query, copy.dataflowId, copy.endNanos, topic, copy.sql, owner, copy.options, copy.limits, copy.outputStartNanos, copy.startPoints, copy.suspension, copy.transfer);
+}
+
+/** The components that can change. */
+private final class Copy {
+StandingQuery query = query();
+int dataflowId = dataflowId();
+long endNanos = endNanos();
+String sql = sql();
+SortedMap<String, String> options = options();
+QueryLimits limits = limits();
+long outputStartNanos = outputStartNanos();
+List<SourcePoint> startPoints = startPoints();
+@Nullable String suspension = suspension();
+StateTransfer transfer = transfer();
+}
 }

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.function.Consumer;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
@@ -70,29 +71,11 @@ public record StreamEntry(
     }
 
     public StreamEntry withSchemaHistory(SchemaHistory added) {
-        return new StreamEntry(
-                table,
-                timing,
-                topicId,
-                partitionCount,
-                advances,
-                committedSideOutputs,
-                marks,
-                arrivalBounds,
-                schemaHistory.plus(added));
+        return copyWith(copy -> copy.schemaHistory = schemaHistory.plus(added));
     }
 
     public StreamEntry withTable(StreamTable newTable) {
-        return new StreamEntry(
-                newTable,
-                timing,
-                topicId,
-                partitionCount,
-                advances,
-                committedSideOutputs,
-                marks,
-                arrivalBounds,
-                schemaHistory);
+        return copyWith(copy -> copy.table = newTable);
     }
 
     public ArrivalBounds getArrivalBounds(int partition) {
@@ -114,34 +97,15 @@ public record StreamEntry(
 
     StreamEntry withArrivalBounds(List<ArrivalBound> added) {
         List<ArrivalBound> all = ArrivalBounds.mergeBounds(arrivalBounds, added);
-        return new StreamEntry(
-                table, timing, topicId, partitionCount, advances, committedSideOutputs, marks, all, schemaHistory);
+        return copyWith(copy -> copy.arrivalBounds = all);
     }
 
     public StreamEntry withTiming(StreamTiming newTiming) {
-        return new StreamEntry(
-                table,
-                newTiming,
-                topicId,
-                partitionCount,
-                advances,
-                committedSideOutputs,
-                marks,
-                arrivalBounds,
-                schemaHistory);
+        return copyWith(copy -> copy.timing = newTiming);
     }
 
     StreamEntry withPartitionCount(int newPartitionCount) {
-        return new StreamEntry(
-                table,
-                timing,
-                topicId,
-                newPartitionCount,
-                advances,
-                committedSideOutputs,
-                marks,
-                arrivalBounds,
-                schemaHistory);
+        return copyWith(copy -> copy.partitionCount = newPartitionCount);
     }
 
     StreamEntry withSideOutputs(Map<Integer, List<OffsetRange>> rangesByPartition) {
@@ -152,16 +116,14 @@ public record StreamEntry(
                 (earlier, added) -> Stream.concat(earlier.stream(), added.stream())
                         .distinct()
                         .toList()));
-        return new StreamEntry(
-                table, timing, topicId, partitionCount, advances, merged, marks, arrivalBounds, schemaHistory);
+        return copyWith(copy -> copy.committedSideOutputs = merged);
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points) {
         List<SourcePoint> all =
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return new StreamEntry(
-                table, timing, topicId, partitionCount, all, committedSideOutputs, marks, arrivalBounds, schemaHistory);
+        return copyWith(copy -> copy.advances = all);
     }
 
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
@@ -179,15 +141,29 @@ public record StreamEntry(
         List<ArrivalBound> retainedBounds = arrivalBounds.stream()
                 .filter(bound -> bound.offsets().end() > startOffsets.get(bound.partition()))
                 .toList();
-        return new StreamEntry(
-                table,
-                timing,
-                topicId,
-                partitionCount,
-                newAdvances,
-                committedSideOutputs,
-                newMarks,
-                retainedBounds,
-                schemaHistory.pruneBelow(startOffsets));
+        return copyWith(copy -> {
+copy.advances = newAdvances;
+copy.marks = newMarks;
+copy.arrivalBounds = retainedBounds;
+copy.schemaHistory = schemaHistory.pruneBelow(startOffsets);
+});
     }
+
+private StreamEntry copyWith(Consumer<Copy> change) {
+Copy copy = new Copy();
+change.accept(copy);
+return new StreamEntry(copy.table, copy.timing, topicId, copy.partitionCount, copy.advances, copy.committedSideOutputs, copy.marks, copy.arrivalBounds, copy.schemaHistory);
+}
+
+/** The components that can change. */
+private final class Copy {
+StreamTable table = table();
+StreamTiming timing = timing();
+int partitionCount = partitionCount();
+List<SourcePoint> advances = advances();
+Map<Integer, List<OffsetRange>> committedSideOutputs = committedSideOutputs();
+List<ReplayMark> marks = marks();
+List<ArrivalBound> arrivalBounds = arrivalBounds();
+SchemaHistory schemaHistory = schemaHistory();
+}
 }

@@ -1,5 +1,6 @@
 package io.bullpen.plan.physical;
 
+import java.util.function.Consumer;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -43,18 +44,7 @@ public record StandingQuery(
     public static final int MAX_RESULT_STRING_BYTES = 1 << 20;
 
     public StandingQuery withStrategy(Strategy newStrategy) {
-        return new StandingQuery(
-                id,
-                name,
-                plan,
-                startNanos,
-                newStrategy,
-                placement,
-                format,
-                partitionCount,
-                cohort,
-                namingCohort,
-                schemaId);
+        return copyWith(copy -> copy.strategy = newStrategy);
     }
 
     /** Creates a query of the primary cohort. */
@@ -84,63 +74,22 @@ public record StandingQuery(
     }
 
     private StandingQuery withCohorts(int newCohort, @Nullable Integer newNamingCohort) {
-        return new StandingQuery(
-                id,
-                name,
-                plan,
-                startNanos,
-                strategy,
-                placement,
-                format,
-                partitionCount,
-                newCohort,
-                newNamingCohort,
-                schemaId);
+        return copyWith(copy -> {
+copy.cohort = newCohort;
+copy.namingCohort = newNamingCohort;
+});
     }
 
     public StandingQuery withSchemaId(int newSchemaId) {
-        return new StandingQuery(
-                id,
-                name,
-                plan,
-                startNanos,
-                strategy,
-                placement,
-                format,
-                partitionCount,
-                cohort,
-                namingCohort,
-                newSchemaId);
+        return copyWith(copy -> copy.schemaId = newSchemaId);
     }
 
     public StandingQuery withPlan(LogicalPlan newPlan) {
-        return new StandingQuery(
-                id,
-                name,
-                newPlan,
-                startNanos,
-                strategy,
-                placement,
-                format,
-                partitionCount,
-                cohort,
-                namingCohort,
-                schemaId);
+        return copyWith(copy -> copy.plan = newPlan);
     }
 
     public StandingQuery withPlacement(Placement newPlacement) {
-        return new StandingQuery(
-                id,
-                name,
-                plan,
-                startNanos,
-                strategy,
-                newPlacement,
-                format,
-                partitionCount,
-                cohort,
-                namingCohort,
-                schemaId);
+        return copyWith(copy -> copy.placement = newPlacement);
     }
 
     /**
@@ -159,4 +108,20 @@ public record StandingQuery(
                 plan.findStream().partitioning() == null ? taskCount : Math.max(1, taskCount / partitionCount);
         return (firstTask + Math.floorMod(name.hashCode(), rotationLimit)) % taskCount;
     }
+
+private StandingQuery copyWith(Consumer<Copy> change) {
+Copy copy = new Copy();
+change.accept(copy);
+return new StandingQuery(id, name, copy.plan, startNanos, copy.strategy, copy.placement, format, partitionCount, copy.cohort, copy.namingCohort, copy.schemaId);
+}
+
+/** The components that can change. */
+private final class Copy {
+LogicalPlan plan = plan();
+Strategy strategy = strategy();
+Placement placement = placement();
+int cohort = cohort();
+@Nullable Integer namingCohort = namingCohort();
+int schemaId = schemaId();
+}
 }

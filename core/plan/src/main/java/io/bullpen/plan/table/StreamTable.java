@@ -1,5 +1,6 @@
 package io.bullpen.plan.table;
 
+import java.util.function.Consumer;
 import io.bullpen.data.Column;
 import io.bullpen.data.Stored;
 import java.util.List;
@@ -104,37 +105,35 @@ public record StreamTable(
     }
 
     public StreamTable withSource(String newTopic, @Nullable SourcePartitioning newPartitioning) {
-        return new StreamTable(
-                name,
-                columns,
-                timeColumnIndex,
-                latenessNanos,
-                newTopic,
-                format,
-                maxFutureSkewNanos,
-                timestampUnitNanos,
-                newPartitioning,
-                options,
-                sources);
+        return copyWith(copy -> {
+copy.topic = newTopic;
+copy.partitioning = newPartitioning;
+});
     }
 
     public StreamTable withColumns(List<Column> newColumns, List<ColumnSource> newSources) {
-        return new StreamTable(
-                name,
-                newColumns,
-                timeColumnIndex,
-                latenessNanos,
-                topic,
-                format,
-                maxFutureSkewNanos,
-                timestampUnitNanos,
-                partitioning,
-                options,
-                newSources);
+        return copyWith(copy -> {
+copy.columns = newColumns;
+copy.sources = newSources;
+});
     }
 
     /** Returns the table as it was when it had only the first {@code count} columns. */
     public StreamTable retainColumns(int count) {
         return withColumns(columns.subList(0, count), sources.subList(0, count));
     }
+
+private StreamTable copyWith(Consumer<Copy> change) {
+Copy copy = new Copy();
+change.accept(copy);
+return new StreamTable(name, copy.columns, timeColumnIndex, latenessNanos, copy.topic, format, maxFutureSkewNanos, timestampUnitNanos, copy.partitioning, options, copy.sources);
+}
+
+/** The components that can change. */
+private final class Copy {
+List<Column> columns = columns();
+String topic = topic();
+@Nullable SourcePartitioning partitioning = partitioning();
+List<ColumnSource> sources = sources();
+}
 }
