@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 public record SlotChanges(
         @Stored("taskCount") int taskCount,
         @Stored("slotsByTask") Map<Integer, Generation.TaskSlot> slotsByTask) {
-    public static final SlotChanges NO_TASKS = new SlotChanges(0, Map.of());
 
     /** Returns the fewest changes to {@code previous} after which exactly the {@code usable} slots have tasks. */
     public static SlotChanges computeChanges(List<Generation.TaskSlot> previous, List<Generation.TaskSlot> usable) {

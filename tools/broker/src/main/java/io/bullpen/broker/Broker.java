@@ -1,6 +1,8 @@
 package io.bullpen.broker;
 
-import io.bullpen.broker.wal.AcksUpgradingPoolFactory;
+import org.apache.kafka.network.Request;
+import kafka.network.RequestChannel;
+import io.bullpen.broker.wal.ProduceAcks;
 import io.bullpen.broker.wal.WalLogManager;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -35,9 +37,7 @@ public final class Broker implements AutoCloseable {
     private Broker(KafkaConfig configuration) {
         var storage =
                 KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
-        var handlerPools = WalLogManager.isApplicable(configuration)
-                ? new AcksUpgradingPoolFactory()
-                : new FetchPacingPoolFactory(configuration);
+        var handlerPools = new InterceptingPoolFactory(WalLogManager.isApplicable(configuration) ? Broker::admitWithAllAcks : new FetchPacer(configuration));
         shared =
                 new SharedServer(
                         configuration,
@@ -86,7 +86,12 @@ public final class Broker implements AutoCloseable {
         awaitShutdown();
     }
 
-    private static void formatStorage(BrokerSettings settings) {
+    private static boolean admitWithAllAcks(Request request, RequestChannel channel) {
+ProduceAcks.upgradeRequest(request);
+return true;
+}
+
+private static void formatStorage(BrokerSettings settings) {
         String directory = settings.dataDirectory().toAbsolutePath().toString();
         try {
             new Formatter()

@@ -43,7 +43,7 @@ public final class BrokerProperties {
         setProperty("socket.send.buffer.bytes", -1);
         setProperty("socket.receive.buffer.bytes", -1);
         setProperty("replica.socket.receive.buffer.bytes", -1);
-        setProperty(FetchPacingPoolFactory.INTERVAL_PROPERTY, 10);
+        setProperty(FetchPacer.INTERVAL_PROPERTY, 10);
         // With Kafka's 1 MiB, that interval would limit a partition to 100 MB/s.
         setProperty("replica.fetch.max.bytes", 4 << 20);
     }

@@ -17,28 +17,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records a new plan version for a dataflow when its recent frequent keys call for other key splits. */
-public final class PlanAdapter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
-    private static final int POLL_MILLIS = 250;
-
-    private final ClusterControl control;
-    private final SampleCollector samples;
-    private final LatencyMonitor latency;
-    private final Scope term;
-    private final PlanCostCache costCache;
-
-    public PlanAdapter(
+public record PlanAdapter(
             ClusterControl control,
             SampleCollector samples,
             LatencyMonitor latency,
             PlanCostCache costCache,
             Scope term) {
-        this.control = control;
-        this.samples = samples;
-        this.latency = latency;
-        this.term = term;
-        this.costCache = costCache;
-    }
+    private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
+    private static final int POLL_MILLIS = 250;
+
 
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);

@@ -21,19 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records a new plan version when the statistics favor another strategy for windows whose owners forced none. */
-public final class StrategyAdapter {
+public record StrategyAdapter(ClusterControl control, Scope term, Executor planningThread) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StrategyAdapter.class);
     private static final int REVISION_INTERVAL_MILLIS = 15_000;
 
-    private final ClusterControl control;
-    private final Scope term;
-    private final Executor planningThread;
-
-    public StrategyAdapter(ClusterControl control, Scope term, Executor planningThread) {
-        this.control = control;
-        this.term = term;
-        this.planningThread = planningThread;
-    }
 
     public void start() {
         term.repeatWithDelay(

@@ -18,19 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time. */
-public final class MarkRecorder {
+public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 5000;
     private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
-    private final ClusterControl control;
-    private final LogService log;
-    private final Scope term;
-
-    public MarkRecorder(ClusterControl control, LogService log, Scope term) {
-        this.control = control;
-        this.log = log;
-        this.term = term;
-    }
 
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {

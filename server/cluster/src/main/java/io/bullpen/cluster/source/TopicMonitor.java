@@ -20,18 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Records partitions that are added to a source topic, and its end offsets after an upgrade from release 0.1.0. Readers
  * themselves notice a topic that is deleted.
  */
-public final class TopicMonitor {
+public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 2000;
 
-    private final ClusterControl control;
-    private final LogService log;
-    private final Scope term;
-
-    public TopicMonitor(ClusterControl control, LogService log, Scope term) {
-        this.control = control;
-        this.log = log;
-        this.term = term;
-    }
 
     public void start() {
         term.repeatWithDelay(

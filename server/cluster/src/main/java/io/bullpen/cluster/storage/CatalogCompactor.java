@@ -10,19 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Replaces the history in the catalog topic by a snapshot, which bounds the topic and what a starting node reads. */
-public final class CatalogCompactor {
+public record CatalogCompactor(ClusterControl control, CatalogLog catalogLog, Scope term) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogCompactor.class);
     private static final int POLL_MILLIS = 60_000;
 
-    private final ClusterControl control;
-    private final CatalogLog catalogLog;
-    private final Scope term;
-
-    public CatalogCompactor(ClusterControl control, CatalogLog catalogLog, Scope term) {
-        this.control = control;
-        this.catalogLog = catalogLog;
-        this.term = term;
-    }
 
     public void start() {
         term.repeatWithDelay(

@@ -19,16 +19,9 @@ import java.util.stream.Collectors;
  * replay runs it again. A replaced query stays while its successor does, because their topic still holds its rows. A
  * dataflow is removed with its last query.
  */
-final class QueryCollector {
+record QueryCollector(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 500;
 
-    private final ClusterControl control;
-    private final Scope term;
-
-    QueryCollector(ClusterControl control, Scope term) {
-        this.control = control;
-        this.term = term;
-    }
 
     void start() {
         term.repeatWithDelay(POLL_MILLIS, this::removeFinished);

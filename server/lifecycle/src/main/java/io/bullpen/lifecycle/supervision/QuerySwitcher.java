@@ -16,16 +16,9 @@ import java.util.List;
  * Completes the replacements that rebuild their state. The old version has the output until a merge has brought both
  * into one dataflow, where they have the same writers. It also ends the rebuilds that a statement has abandoned.
  */
-final class QuerySwitcher {
+record QuerySwitcher(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 100;
 
-    private final ClusterControl control;
-    private final Scope term;
-
-    QuerySwitcher(ClusterControl control, Scope term) {
-        this.control = control;
-        this.term = term;
-    }
 
     void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {

@@ -16,62 +16,34 @@ import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.RequestLocal;
 
 /**
- * Creates request handlers that limit how often a follower fetches. Both sides examine every shared partition for each
+ * Limits how often a follower fetches. Both sides examine every shared partition for each
  * fetch, and a follower repeats it at once, so any steady trickle of appends keeps a core busy for each pair of brokers.
  */
-final class FetchPacingPoolFactory extends KafkaRequestHandlerPoolFactory {
+final class FetchPacer implements InterceptingPoolFactory.Interceptor {
     static final String INTERVAL_PROPERTY = "bullpen.replica.fetch.interval.ms";
 
     private final long intervalNanos;
+private final Map<String, Long> dueNanosByFetcher = new ConcurrentHashMap<>();
 
-    FetchPacingPoolFactory(KafkaConfig configuration) {
+    FetchPacer(KafkaConfig configuration) {
         Object value = configuration.originals().get(INTERVAL_PROPERTY);
         intervalNanos = TimeUnit.MILLISECONDS.toNanos(
                 (Integer) ConfigDef.parseType(INTERVAL_PROPERTY, value, ConfigDef.Type.INT));
     }
 
-    private final class Handler implements ApiRequestHandler {
-        private final ApiRequestHandler delegate;
-        private final RequestChannel channel;
-        private final Map<String, Long> dueNanosByFetcher = new ConcurrentHashMap<>();
-
-        Handler(ApiRequestHandler delegate, RequestChannel channel) {
-            this.delegate = delegate;
-            this.channel = channel;
-        }
-
-        @Override
-        public void handle(Request request, RequestLocal requestLocal) {
-            if (request.body() instanceof FetchRequest fetch && fetch.isFromFollower()) {
+@Override
+public boolean admitRequest(Request request, RequestChannel channel) {
+if (request.body() instanceof FetchRequest fetch && fetch.isFromFollower()) {
                 String fetcher = request.header().clientId();
                 long nowNanos = System.nanoTime();
                 long delayNanos = dueNanosByFetcher.getOrDefault(fetcher, nowNanos) - nowNanos;
                 if (delayNanos > 0) {
                     CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
                             .execute(() -> channel.sendRequest(request));
-                    return;
+                    return false;
                 }
                 dueNanosByFetcher.put(fetcher, nowNanos + intervalNanos);
             }
-            delegate.handle(request, requestLocal);
-        }
-
-        @Override
-        public void tryCompleteActions() {
-            delegate.tryCompleteActions();
-        }
-    }
-
-    @Override
-    public KafkaRequestHandlerPool createPool(
-            int brokerId,
-            RequestChannel channel,
-            ApiRequestHandler handler,
-            Time time,
-            int threadCount,
-            String nodeName) {
-        // The controllers replicate their one partition with the same request.
-        ApiRequestHandler paced = nodeName.equals("broker") ? new Handler(handler, channel) : handler;
-        return super.createPool(brokerId, channel, paced, time, threadCount, nodeName);
-    }
+return true;
+}
 }
