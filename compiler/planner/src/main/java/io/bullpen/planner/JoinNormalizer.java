@@ -1,6 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -11,7 +10,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.JoinRange;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
 import io.bullpen.plan.physical.Routing;

@@ -213,9 +213,13 @@ final class PlanExplainer {
             case PhysicalOperator.PaneAggregate pane -> pane.owner();
             case PhysicalOperator.Scan scan ->
                 StreamProperties.ofSource(scan.table()).routing();
-            case PhysicalOperator.RowWise _, PhysicalOperator.Stateful _, PhysicalOperator.Union _, PhysicalOperator.RowNumber _, PhysicalOperator.Output _ -> null;
-};
-if (routing != null) {
+            case PhysicalOperator.RowWise _,
+                    PhysicalOperator.Stateful _,
+                    PhysicalOperator.Union _,
+                    PhysicalOperator.RowNumber _,
+                    PhysicalOperator.Output _ -> null;
+        };
+        if (routing != null) {
             return "partitioning " + formatter.formatRouting(routing);
         }
         return node.inputIds().isEmpty() ? "arbitrary partitioning" : describeInputs(node);

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Decides whether a new definition of a query can continue from the state of the old one. */
 public final class StateReuse {
@@ -52,7 +51,7 @@ public final class StateReuse {
         Map<String, List<?>> partsByNodeId = new HashMap<>();
         for (PhysicalNode node : plan.nodes()) {
             if (node.operator() instanceof PhysicalOperator.Stateful stateful) {
-partsByNodeId.put(node.id(), stateful.listStateParts());
+                partsByNodeId.put(node.id(), stateful.listStateParts());
             }
         }
         return partsByNodeId;

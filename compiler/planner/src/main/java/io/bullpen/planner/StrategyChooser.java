@@ -72,7 +72,8 @@ final class StrategyChooser {
                 switch (segment) {
                     case Segment.Aggregate _ -> null;
                     case Segment.WholeKey _ -> WHOLE_KEY_OBSTACLE;
-                    case Segment.Over _, Segment.Rank _, Segment.Result _, Segment.Combination _ -> "the query needs its source rows in event order, and only windows have partial aggregates";
+                    case Segment.Over _, Segment.Rank _, Segment.Result _, Segment.Combination _ ->
+                        "the query needs its source rows in event order, and only windows have partial aggregates";
                 };
             case TIME ->
                 switch (segment) {

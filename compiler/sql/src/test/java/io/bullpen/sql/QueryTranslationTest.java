@@ -1,9 +1,5 @@
 package io.bullpen.sql;
 
-import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import static io.bullpen.sql.TestQueries.translateQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,8 +15,11 @@ import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
 import java.util.List;

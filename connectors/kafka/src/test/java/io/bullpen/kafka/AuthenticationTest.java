@@ -38,7 +38,7 @@ class AuthenticationTest {
                             cursor -> values.add(cursor.getValue().decodeUtf8()))
                     .join();
             assertThat(values).containsExactly("a");
-            TestCluster.assertFails(
+            BrokerCluster.assertFails(
                     refusedLog.openWriter("secured"), LogException.Reason.REFUSED, "Authentication failed");
         }
     }

@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,10 +47,10 @@ class BrokerFailureTest {
         BrokerSettings settings = BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
                 .withProperties(Map.of("default.replication.factor", "3"));
-        try (var _ = new TestCluster(List.of(settings));
+        try (var _ = new BrokerCluster(List.of(settings));
                 var log = new KafkaLogService(
                         settings.getAddress(), Map.of(), new RetryPolicy(Duration.ofSeconds(1), Duration.ZERO))) {
-            TestCluster.assertFails(
+            BrokerCluster.assertFails(
                     log.createTopic("replicated", 1, Map.of()),
                     LogException.Reason.UNAVAILABLE,
                     "replication factor of 3");
@@ -59,7 +59,7 @@ class BrokerFailureTest {
 
     @Test
     void writesExactlyOnceWhileLeadersAndCoordinatorsMove() {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3))) {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
             List<LogPartition> committed = cluster.createPartitions("committed", 3);
             List<LogPartition> appended = cluster.createPartitions("appended", 3);
             LogWriter writer = cluster.log.openWriter("moving").join();
@@ -96,7 +96,7 @@ class BrokerFailureTest {
     @Test
     @Timeout(120)
     void describesTopicThatLacksInSyncReplicas() throws InterruptedException {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3))) {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
             cluster.log
                     .createTopic("strict", 1, Map.of("min.insync.replicas", "3"))
                     .join();
@@ -121,7 +121,7 @@ class BrokerFailureTest {
     @Test
     void continuesAfterRestartAndDetectsLogThatLostItsEnd() throws IOException {
         List<BrokerSettings> settings = BrokerSettings.forLoopback(directory, 1);
-        try (TestCluster cluster = new TestCluster(settings)) {
+        try (BrokerCluster cluster = new BrokerCluster(settings)) {
             LogPartition intact = cluster.createPartition("intact");
             LogPartition truncated = cluster.createPartition("truncated");
             Path segment = settings.getFirst().dataDirectory().resolve("truncated-0/00000000000000000000.log");
@@ -168,7 +168,7 @@ class BrokerFailureTest {
 
     @Test
     void completesTransactionInPartitionThatHadNoLeaderAtItsCommit() throws Exception {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3));
                 var producer = beginTransactionInNewTopic(cluster, "offline", List.of(0))) {
             cluster.stopBroker(0);
             producer.commitTransaction();
@@ -181,7 +181,7 @@ class BrokerFailureTest {
     /** Neither a clean leader change nor the deletion of every record that was read is a truncation. */
     @Test
     void confirmsReadPositionWhoseEpochHasEndedAndBeenDeleted() {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1))) {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 1))) {
             LogPartition partition = cluster.createPartition("expired");
             LogAppender appender = cluster.log.openAppender().join();
             appender.append(List.of(encodeValues(partition, List.of("before")))).join();
@@ -210,7 +210,7 @@ class BrokerFailureTest {
             matches = "true",
             disabledReason = "tests Kafka rather than the client")
     void endsTransactionInReplicaThatMissedItsDeletedMarker() throws Exception {
-        try (TestCluster cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3));
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3));
                 var admin = cluster.openAdmin()) {
             LogPartition partition = new LogPartition("positions", 0);
             var producer = beginTransactionInNewTopic(cluster, partition.topic(), List.of(0, 1, 2));
@@ -233,14 +233,14 @@ class BrokerFailureTest {
         }
     }
 
-    private static FetchedRecords fetchWithNewReader(TestCluster cluster, PartitionFetch request) {
+    private static FetchedRecords fetchWithNewReader(BrokerCluster cluster, PartitionFetch request) {
         try (LogReader reader = cluster.log.openReader()) {
             return reader.fetch(List.of(request), 0).join().getFirst();
         }
     }
 
     private static KafkaProducer<String, String> beginTransactionInNewTopic(
-            TestCluster cluster, String topic, List<Integer> replicaIds) throws Exception {
+            BrokerCluster cluster, String topic, List<Integer> replicaIds) throws Exception {
         try (var admin = cluster.openAdmin()) {
             admin.createTopics(List.of(new NewTopic(topic, Map.of(0, replicaIds))))
                     .all()
@@ -253,7 +253,7 @@ class BrokerFailureTest {
         return producer;
     }
 
-    private static void appendValues(TestCluster cluster, LogPartition partition, String... values) {
+    private static void appendValues(BrokerCluster cluster, LogPartition partition, String... values) {
         try (LogAppender appender = cluster.log.openAppender().join()) {
             appender.append(List.of(encodeValues(partition, List.of(values)))).join();
         }

@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The broker stores records uncompressed, and limits topic settings as managed services do. */
 @Timeout(120)
 public class BrokerRestrictionTest {
-    private static TestCluster cluster;
+    private static BrokerCluster cluster;
 
     /** Kafka creates it by its name. */
     public static final class TopicPolicy implements CreateTopicPolicy {
@@ -51,7 +51,7 @@ public class BrokerRestrictionTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+        cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
                 .withProperties(Map.of(
                         "compression.type",

@@ -34,7 +34,7 @@ class FollowerReadTest {
                         "replica.selector.class",
                         RackAwareReplicaSelector.class.getName())))
                 .toList();
-        try (TestCluster cluster = new TestCluster(brokers);
+        try (BrokerCluster cluster = new BrokerCluster(brokers);
                 var admin = cluster.openAdmin()) {
             admin.createTopics(List.of(new NewTopic("trades", Map.of(0, List.of(0, 1, 2)))))
                     .all()

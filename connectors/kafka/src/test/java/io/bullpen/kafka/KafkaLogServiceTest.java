@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeText;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static io.bullpen.kafka.TestRecord.generateText;
@@ -42,14 +42,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class KafkaLogServiceTest {
-    private static TestCluster cluster;
+    private static BrokerCluster cluster;
     private static KafkaLogService log;
 
     private final Random random = new Random(1);
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(BrokerSettings.forLoopback(directory, 1));
+        cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 1));
         log = cluster.log;
     }
 

@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,11 +31,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The broker measures rates over two seconds, so that a few seconds of traffic exceed a quota repeatedly. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QuotaTest {
-    private static TestCluster cluster;
+    private static BrokerCluster cluster;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+        cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
                 .withProperties(Map.of(
                         "quota.window.num",

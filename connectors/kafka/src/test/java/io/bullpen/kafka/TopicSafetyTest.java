@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Uses brokers whose defaults can lose acknowledged records. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TopicSafetyTest {
-    private static TestCluster cluster;
+    private static BrokerCluster cluster;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
@@ -36,7 +36,7 @@ class TopicSafetyTest {
                 "min.insync.replicas", "1",
                 "unclean.leader.election.enable", "true",
                 "log.cleaner.backoff.ms", "100");
-        cluster = new TestCluster(BrokerSettings.forLoopback(directory, 3).stream()
+        cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3).stream()
                 .map(settings -> settings.withProperties(properties))
                 .toList());
     }

@@ -1,6 +1,6 @@
 package io.bullpen.kafka;
 
-import static io.bullpen.kafka.TestCluster.assertFails;
+import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,7 +58,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(shorts = {1, 2})
 class TransactionSafetyTest {
-    private static TestCluster cluster;
+    private static BrokerCluster cluster;
 
     private final short transactionVersion;
     private final String name = "writer-" + Uuid.randomUuid();
@@ -77,7 +77,7 @@ class TransactionSafetyTest {
 
     @BeforeParameterizedClassInvocation
     static void startCluster(short transactionVersion, @TempDir Path directory) throws Exception {
-        cluster = new TestCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+        cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
                 .withProperties(Map.of("transaction.partition.verification.enable", "false"))));
         try (var admin = cluster.openAdmin()) {

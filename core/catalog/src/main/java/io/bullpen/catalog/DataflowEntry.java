@@ -1,6 +1,5 @@
 package io.bullpen.catalog;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.bullpen.data.Position;
 import io.bullpen.data.Stored;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,9 +195,9 @@ public record DataflowEntry(
                         input.qualifyPoints(input.equals(changed) ? points : input.selectPoints(sharedPoints)).stream())
                 .toList();
         return copyWith(copy -> {
-copy.sideOutputRanges = newRanges;
-copy.sharedPoints = newPoints;
-});
+            copy.sideOutputRanges = newRanges;
+            copy.sharedPoints = newPoints;
+        });
     }
 
     DataflowEntry withError(String newError) {
@@ -223,18 +223,35 @@ copy.sharedPoints = newPoints;
         return copyWith(copy -> copy.merges = newMerges);
     }
 
-private DataflowEntry copyWith(Consumer<Copy> change) {
-Copy copy = new Copy();
-change.accept(copy);
-return new DataflowEntry(id, table, otherTables, groupNumber, startNanos, startPoints, copy.sideOutputRanges, copy.sharedPoints, primary, archiveId, copy.merges, copy.generation, copy.error);
-}
+    private DataflowEntry copyWith(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new DataflowEntry(
+                id,
+                table,
+                otherTables,
+                groupNumber,
+                startNanos,
+                startPoints,
+                copy.sideOutputRanges,
+                copy.sharedPoints,
+                primary,
+                archiveId,
+                copy.merges,
+                copy.generation,
+                copy.error);
+    }
 
-/** The components that can change. */
-private final class Copy {
-Map<Integer, List<OffsetRange>> sideOutputRanges = sideOutputRanges();
-List<SourcePoint> sharedPoints = sharedPoints();
-List<Merge> merges = merges();
-@Nullable Generation generation = generation();
-@Nullable String error = error();
-}
+    /** The components that can change. */
+    private final class Copy {
+        Map<Integer, List<OffsetRange>> sideOutputRanges = sideOutputRanges();
+        List<SourcePoint> sharedPoints = sharedPoints();
+        List<Merge> merges = merges();
+
+        @Nullable
+        Generation generation = generation();
+
+        @Nullable
+        String error = error();
+    }
 }

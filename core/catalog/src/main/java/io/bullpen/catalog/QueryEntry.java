@@ -1,11 +1,11 @@
 package io.bullpen.catalog;
 
-import java.util.function.Consumer;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,9 +97,9 @@ public record QueryEntry(
 
     public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
         return copyWith(copy -> {
-copy.endNanos = newEndNanos;
-copy.suspension = newSuspension;
-});
+            copy.endNanos = newEndNanos;
+            copy.suspension = newSuspension;
+        });
     }
 
     public QueryEntry withOutputStart(long newOutputStartNanos) {
@@ -108,17 +108,17 @@ copy.suspension = newSuspension;
 
     public QueryEntry withState(StandingQuery newQuery, StateTransfer newTransfer) {
         return copyWith(copy -> {
-copy.query = newQuery;
-copy.transfer = newTransfer;
-});
+            copy.query = newQuery;
+            copy.transfer = newTransfer;
+        });
     }
 
     public QueryEntry withDefinition(String newSql, SortedMap<String, String> newOptions, QueryLimits newLimits) {
         return copyWith(copy -> {
-copy.sql = newSql;
-copy.options = newOptions;
-copy.limits = newLimits;
-});
+            copy.sql = newSql;
+            copy.options = newOptions;
+            copy.limits = newLimits;
+        });
     }
 
     QueryEntry withQuery(StandingQuery newQuery) {
@@ -127,28 +127,43 @@ copy.limits = newLimits;
 
     public QueryEntry withDataflow(int newDataflowId, List<SourcePoint> newStartPoints) {
         return copyWith(copy -> {
-copy.dataflowId = newDataflowId;
-copy.startPoints = newStartPoints;
-});
+            copy.dataflowId = newDataflowId;
+            copy.startPoints = newStartPoints;
+        });
     }
 
-private QueryEntry copyWith(Consumer<Copy> change) {
-Copy copy = new Copy();
-change.accept(copy);
-return new QueryEntry(copy.query, copy.dataflowId, copy.endNanos, topic, copy.sql, owner, copy.options, copy.limits, copy.outputStartNanos, copy.startPoints, copy.suspension, copy.transfer);
-}
+    private QueryEntry copyWith(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new QueryEntry(
+                copy.query,
+                copy.dataflowId,
+                copy.endNanos,
+                topic,
+                copy.sql,
+                owner,
+                copy.options,
+                copy.limits,
+                copy.outputStartNanos,
+                copy.startPoints,
+                copy.suspension,
+                copy.transfer);
+    }
 
-/** The components that can change. */
-private final class Copy {
-StandingQuery query = query();
-int dataflowId = dataflowId();
-long endNanos = endNanos();
-String sql = sql();
-SortedMap<String, String> options = options();
-QueryLimits limits = limits();
-long outputStartNanos = outputStartNanos();
-List<SourcePoint> startPoints = startPoints();
-@Nullable String suspension = suspension();
-StateTransfer transfer = transfer();
-}
+    /** The components that can change. */
+    private final class Copy {
+        StandingQuery query = query();
+        int dataflowId = dataflowId();
+        long endNanos = endNanos();
+        String sql = sql();
+        SortedMap<String, String> options = options();
+        QueryLimits limits = limits();
+        long outputStartNanos = outputStartNanos();
+        List<SourcePoint> startPoints = startPoints();
+
+        @Nullable
+        String suspension = suspension();
+
+        StateTransfer transfer = transfer();
+    }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.catalog;
 
-import java.util.function.Consumer;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
@@ -10,6 +9,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -142,28 +142,37 @@ public record StreamEntry(
                 .filter(bound -> bound.offsets().end() > startOffsets.get(bound.partition()))
                 .toList();
         return copyWith(copy -> {
-copy.advances = newAdvances;
-copy.marks = newMarks;
-copy.arrivalBounds = retainedBounds;
-copy.schemaHistory = schemaHistory.pruneBelow(startOffsets);
-});
+            copy.advances = newAdvances;
+            copy.marks = newMarks;
+            copy.arrivalBounds = retainedBounds;
+            copy.schemaHistory = schemaHistory.pruneBelow(startOffsets);
+        });
     }
 
-private StreamEntry copyWith(Consumer<Copy> change) {
-Copy copy = new Copy();
-change.accept(copy);
-return new StreamEntry(copy.table, copy.timing, topicId, copy.partitionCount, copy.advances, copy.committedSideOutputs, copy.marks, copy.arrivalBounds, copy.schemaHistory);
-}
+    private StreamEntry copyWith(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new StreamEntry(
+                copy.table,
+                copy.timing,
+                topicId,
+                copy.partitionCount,
+                copy.advances,
+                copy.committedSideOutputs,
+                copy.marks,
+                copy.arrivalBounds,
+                copy.schemaHistory);
+    }
 
-/** The components that can change. */
-private final class Copy {
-StreamTable table = table();
-StreamTiming timing = timing();
-int partitionCount = partitionCount();
-List<SourcePoint> advances = advances();
-Map<Integer, List<OffsetRange>> committedSideOutputs = committedSideOutputs();
-List<ReplayMark> marks = marks();
-List<ArrivalBound> arrivalBounds = arrivalBounds();
-SchemaHistory schemaHistory = schemaHistory();
-}
+    /** The components that can change. */
+    private final class Copy {
+        StreamTable table = table();
+        StreamTiming timing = timing();
+        int partitionCount = partitionCount();
+        List<SourcePoint> advances = advances();
+        Map<Integer, List<OffsetRange>> committedSideOutputs = committedSideOutputs();
+        List<ReplayMark> marks = marks();
+        List<ArrivalBound> arrivalBounds = arrivalBounds();
+        SchemaHistory schemaHistory = schemaHistory();
+    }
 }

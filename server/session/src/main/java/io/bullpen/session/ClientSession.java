@@ -21,7 +21,7 @@ final class ClientSession implements SqlSession {
     private final ReadCommands reads;
     private final PlanningCommands planning;
     private final WriteCommands writes;
-    private final ApplyCommand apply;
+    private final ProjectCommands apply;
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
     private final TransactionBlock transaction;
@@ -31,7 +31,7 @@ final class ClientSession implements SqlSession {
             SessionSettings settings,
             ReadCommands reads,
             WriteCommands writes,
-            ApplyCommand apply,
+            ProjectCommands apply,
             PlanningCommands planning,
             Consumer<String> notices) {
         this.control = control;

@@ -1,6 +1,5 @@
 package io.bullpen.session;
 
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -16,8 +15,8 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.inspect.ResultCondition;

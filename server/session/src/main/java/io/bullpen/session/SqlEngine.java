@@ -64,7 +64,7 @@ public final class SqlEngine implements SqlService {
                         settings,
                         new SelectCommands(control, log, namespace, clock, readBudget, notices)),
                 writes,
-                new ApplyCommand(writes, applyLock, notices),
+                new ProjectCommands(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),
                 notices);
     }

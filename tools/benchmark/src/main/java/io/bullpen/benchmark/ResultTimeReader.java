@@ -1,9 +1,5 @@
 package io.bullpen.benchmark;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;
@@ -12,6 +8,10 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashMap;

@@ -1,13 +1,12 @@
 package io.bullpen.broker;
 
-import org.apache.kafka.network.Request;
-import kafka.network.RequestChannel;
 import io.bullpen.broker.wal.ProduceAcks;
 import io.bullpen.broker.wal.WalLogManager;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import kafka.network.RequestChannel;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -18,6 +17,7 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
+import org.apache.kafka.network.Request;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.MetadataVersion;
@@ -37,7 +37,8 @@ public final class Broker implements AutoCloseable {
     private Broker(KafkaConfig configuration) {
         var storage =
                 KafkaRaftServer.initializeLogDirs(configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
-        var handlerPools = new InterceptingPoolFactory(WalLogManager.isApplicable(configuration) ? Broker::admitWithAllAcks : new FetchPacer(configuration));
+        var handlerPools = new InterceptingPoolFactory(
+                WalLogManager.isApplicable(configuration) ? Broker::admitWithAllAcks : new FetchPacer(configuration));
         shared =
                 new SharedServer(
                         configuration,
@@ -87,11 +88,11 @@ public final class Broker implements AutoCloseable {
     }
 
     private static boolean admitWithAllAcks(Request request, RequestChannel channel) {
-ProduceAcks.upgradeRequest(request);
-return true;
-}
+        ProduceAcks.upgradeRequest(request);
+        return true;
+    }
 
-private static void formatStorage(BrokerSettings settings) {
+    private static void formatStorage(BrokerSettings settings) {
         String directory = settings.dataDirectory().toAbsolutePath().toString();
         try {
             new Formatter()

@@ -1,16 +1,9 @@
 package io.bullpen.broker;
 
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import kafka.network.RequestChannel;
 import kafka.server.ApiRequestHandler;
-import kafka.server.KafkaConfig;
 import kafka.server.KafkaRequestHandlerPool;
 import kafka.server.KafkaRequestHandlerPoolFactory;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.RequestLocal;
@@ -25,7 +18,8 @@ final class InterceptingPoolFactory extends KafkaRequestHandlerPoolFactory {
         boolean admitRequest(Request request, RequestChannel channel);
     }
 
-    private record Handler(Interceptor interceptor, RequestChannel channel, ApiRequestHandler delegate) implements ApiRequestHandler {
+    private record Handler(Interceptor interceptor, RequestChannel channel, ApiRequestHandler delegate)
+            implements ApiRequestHandler {
         @Override
         public void handle(Request request, RequestLocal requestLocal) {
             if (interceptor.admitRequest(request, channel)) {
@@ -44,9 +38,16 @@ final class InterceptingPoolFactory extends KafkaRequestHandlerPoolFactory {
     }
 
     @Override
-    public KafkaRequestHandlerPool createPool(int brokerId, RequestChannel channel, ApiRequestHandler handler, Time time, int threadCount, String nodeName) {
+    public KafkaRequestHandlerPool createPool(
+            int brokerId,
+            RequestChannel channel,
+            ApiRequestHandler handler,
+            Time time,
+            int threadCount,
+            String nodeName) {
         // The controllers replicate their one partition with the same requests.
-        ApiRequestHandler intercepted = nodeName.equals("broker") ? new Handler(interceptor, channel, handler) : handler;
+        ApiRequestHandler intercepted =
+                nodeName.equals("broker") ? new Handler(interceptor, channel, handler) : handler;
         return super.createPool(brokerId, channel, intercepted, time, threadCount, nodeName);
     }
 }

@@ -1,12 +1,12 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;

@@ -1,11 +1,10 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

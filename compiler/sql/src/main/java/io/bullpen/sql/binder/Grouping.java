@@ -1,8 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -16,7 +13,10 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.HashMap;

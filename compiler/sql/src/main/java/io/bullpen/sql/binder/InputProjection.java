@@ -1,12 +1,12 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.UnionNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -68,10 +68,7 @@ final class InputProjection {
         List<LogicalNode> nodes =
                 IntStream.range(0, inputs.size()).mapToObj(this::buildProject).toList();
         return new Relation(
-                nodes.size() == 1 ? nodes.getFirst() : new UnionNode(nodes),
-                new NameScope(fields),
-                eventTime,
-                window);
+                nodes.size() == 1 ? nodes.getFirst() : new UnionNode(nodes), new NameScope(fields), eventTime, window);
     }
 
     /** Returns null unless all inputs have the same windows. */

@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ColumnReference;
@@ -8,7 +7,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.table.ReferenceTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;

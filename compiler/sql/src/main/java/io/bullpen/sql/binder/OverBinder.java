@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.OverNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.Aggregates;
@@ -14,6 +13,7 @@ import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.OverNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,10 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
@@ -85,8 +84,7 @@ final class QueryBinder {
             expressions.add(new NamedExpression(name, expression));
             columns.add(new Column(name, expression.type(), context.isNullable(expression)));
         });
-        return new LogicalPlan(
-                new ProjectNode(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
+        return new LogicalPlan(new ProjectNode(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
     }
 
     private long bindRowCount(SqlNode node) {

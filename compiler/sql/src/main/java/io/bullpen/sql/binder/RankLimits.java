@@ -1,13 +1,13 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.TopNNode;
-import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.TopNNode;
 import java.util.ArrayList;
 import java.util.List;
 

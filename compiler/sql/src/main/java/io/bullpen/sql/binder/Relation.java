@@ -1,7 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
@@ -11,6 +9,8 @@ import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -13,8 +10,11 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.StreamJoinNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

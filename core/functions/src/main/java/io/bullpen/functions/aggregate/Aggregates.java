@@ -46,18 +46,18 @@ public final class Aggregates {
             .withTraits(FALLIBLE)
             .buildWithState(NumericStates.Sum::create, NumericStates.Sum::writeAverage);
 
-    public static final AggregateDefinition MIN = defineSelection(defineAggregate("MIN"), Selection.LEAST);
-    public static final AggregateDefinition MAX = defineSelection(defineAggregate("MAX"), Selection.GREATEST);
+    public static final AggregateDefinition MIN = defineSelection(defineAggregate("MIN"), RowSelector.LEAST);
+    public static final AggregateDefinition MAX = defineSelection(defineAggregate("MAX"), RowSelector.GREATEST);
     public static final AggregateDefinition ARG_MIN =
-            defineSelection(defineAggregate("ARG_MIN", "MIN_BY").withParameters(ANY, ANY), Selection.LEAST);
+            defineSelection(defineAggregate("ARG_MIN", "MIN_BY").withParameters(ANY, ANY), RowSelector.LEAST);
     public static final AggregateDefinition ARG_MAX =
-            defineSelection(defineAggregate("ARG_MAX", "MAX_BY").withParameters(ANY, ANY), Selection.GREATEST);
+            defineSelection(defineAggregate("ARG_MAX", "MAX_BY").withParameters(ANY, ANY), RowSelector.GREATEST);
 
     /** In a frame, it is the first row's value even if that is NULL. */
     public static final AggregateDefinition FIRST_VALUE =
-            defineAggregate("FIRST_VALUE").buildWithState(RunningSelection.FirstRow::new, Selection::writeValue);
+            defineAggregate("FIRST_VALUE").buildWithState(RunningSelection.FirstRow::new, RowSelector::writeValue);
 
-    public static final AggregateDefinition FIRST_NON_NULL = defineSelection(defineAggregate(), Selection.FIRST);
+    public static final AggregateDefinition FIRST_NON_NULL = defineSelection(defineAggregate(), RowSelector.FIRST);
 
     /** In a frame, it is the current row's value even if that is NULL, and so needs no state. */
     public static final AggregateDefinition LAST_VALUE =
@@ -129,7 +129,7 @@ public final class Aggregates {
                 context -> context.bounded()
                         ? new MonotonicDeque(context, direction)
                         : new RunningSelection(context, direction),
-                Selection::writeValue);
+                RowSelector::writeValue);
     }
 
     private static AggregateDefinition.Builder defineCount(String... names) {

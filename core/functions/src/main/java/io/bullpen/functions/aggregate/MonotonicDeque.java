@@ -4,7 +4,7 @@ import io.bullpen.data.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** A selection in a bounded frame. It retains the rows that no later one supersedes, so the oldest has the result. */
-final class MonotonicDeque extends Selection {
+final class MonotonicDeque extends RowSelector {
     private final int wordsPerRow;
 
     /** The range {@code [start, end)} has the high and the low word of each argument of each row. */

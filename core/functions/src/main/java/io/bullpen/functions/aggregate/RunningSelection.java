@@ -5,7 +5,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 
 /** A selection among rows that never leave. */
-class RunningSelection extends Selection {
+class RunningSelection extends RowSelector {
     private static final byte EMPTY = -1;
 
     private byte mark = EMPTY;

@@ -1,8 +1,9 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.Expression;
+import java.util.List;
+
 /** Keeps the rows for which {@code predicate} is TRUE. */
 @Stored("Filter")
 public record FilterNode(

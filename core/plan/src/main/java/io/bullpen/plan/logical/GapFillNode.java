@@ -1,11 +1,12 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.expression.WindowGrid;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Follows each result of the aggregation {@code input} with a row for each of the next {@code windowCount} windows, until its key
  * has another result. Such a row has the key and its own bounds, and its other input columns are NULL.

@@ -1,17 +1,5 @@
 package io.bullpen.plan.logical;
 
-import io.bullpen.data.Stored;
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.expression.OverCall;
-import io.bullpen.plan.expression.RankFunction;
-import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.expression.Window;
-import io.bullpen.plan.expression.WindowGrid;
-import io.bullpen.plan.logical.InputRequirements.Order;
-import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 
@@ -25,15 +13,27 @@ import java.util.List;
  * at the first node that finds an error in a predicate, a key, a sort key or an aggregate argument, or else if a
  * result column holds one.
  */
-public sealed interface LogicalNode permits ScanNode, FilterNode, ProjectNode, LookupJoinNode, OverNode, WindowAggregateNode, GapFillNode, SessionAggregateNode, RowTopNNode, WindowTopNNode, UnionNode, StreamJoinNode {
+public sealed interface LogicalNode
+        permits ScanNode,
+                FilterNode,
+                ProjectNode,
+                LookupJoinNode,
+                OverNode,
+                WindowAggregateNode,
+                GapFillNode,
+                SessionAggregateNode,
+                RowTopNNode,
+                WindowTopNNode,
+                UnionNode,
+                StreamJoinNode {
     default List<LogicalNode> getInputs() {
-return switch (this) {
-case ScanNode _ -> List.of();
-case UnaryNode unary -> List.of(unary.input());
-case StreamJoinNode join -> List.of(join.left(), join.right());
-case UnionNode union -> union.inputs();
-};
-}
+        return switch (this) {
+            case ScanNode _ -> List.of();
+            case UnaryNode unary -> List.of(unary.input());
+            case StreamJoinNode join -> List.of(join.left(), join.right());
+            case UnionNode union -> union.inputs();
+        };
+    }
 
     /** Returns this node over other inputs, which are as many as its own. */
     LogicalNode withInputs(List<LogicalNode> inputs);
@@ -49,7 +49,9 @@ case UnionNode union -> union.inputs();
 
     /** Returns the leftmost stream. */
     default StreamTable findStream() {
-        return this instanceof ScanNode scan ? scan.table() : getInputs().getFirst().findStream();
+        return this instanceof ScanNode scan
+                ? scan.table()
+                : getInputs().getFirst().findStream();
     }
 
     /** Returns the most by which joins have moved the event time of a row that this node produces. */

@@ -18,8 +18,7 @@ import java.util.stream.Stream;
  * @param columns the names, types and nullability of the columns of {@code root}
  */
 public record LogicalPlan(
-        @Stored("root") ProjectNode root,
-        @Stored("columns") List<Column> columns) {
+        @Stored("root") ProjectNode root, @Stored("columns") List<Column> columns) {
     /** Returns all nodes, each after its inputs. */
     public List<LogicalNode> listNodes() {
         List<LogicalNode> nodes = new ArrayList<>();
@@ -34,8 +33,7 @@ public record LogicalPlan(
     /** Returns each stream once, in the order of their names. */
     public List<StreamTable> getStreams() {
         Map<String, StreamTable> tablesByName = new TreeMap<>();
-        listNodes(ScanNode.class)
-                .forEach(scan -> tablesByName.put(scan.table().name(), scan.table()));
+        listNodes(ScanNode.class).forEach(scan -> tablesByName.put(scan.table().name(), scan.table()));
         return List.copyOf(tablesByName.values());
     }
 
@@ -53,8 +51,7 @@ public record LogicalPlan(
 
     public boolean readsTable(String tableName) {
         return Stream.<Table>concat(
-                        listNodes(ScanNode.class).stream().map(ScanNode::table),
-                        listReferenceTables().stream())
+                        listNodes(ScanNode.class).stream().map(ScanNode::table), listReferenceTables().stream())
                 .anyMatch(table -> table.name().equals(tableName));
     }
 

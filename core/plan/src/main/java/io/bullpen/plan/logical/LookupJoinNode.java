@@ -1,9 +1,10 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.ReferenceTable;
+import java.util.List;
+
 /**
  * Appends the columns of the reference row whose primary key equals {@code keys}, as {@code columnNames}. The keys
  * have the types of the primary key. Without a match, it appends NULLs if {@code outer}, and else drops the row.

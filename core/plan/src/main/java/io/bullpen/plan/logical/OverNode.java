@@ -1,10 +1,11 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.OverCall;
-import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Appends one column per call.
  *

@@ -1,8 +1,9 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.NamedExpression;
+import java.util.List;
+
 /** Produces exactly {@code columns}. */
 @Stored("Project")
 public record ProjectNode(

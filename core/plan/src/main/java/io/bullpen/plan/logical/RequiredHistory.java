@@ -113,8 +113,7 @@ public final class RequiredHistory {
                                 || aggregate.windowEnd().name().equals(name)
                         ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
                         : UNBOUNDED;
-            case SessionAggregateNode sessions ->
-                sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
+            case SessionAggregateNode sessions -> sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
             case RowTopNNode topN ->
                 addBounds(
                         new WindowGrid(topN.window()).computeMaxLengthNanos(),
@@ -123,11 +122,7 @@ public final class RequiredHistory {
                                 ? 0
                                 : boundColumnSpan(name, topN.input()));
             case UnionNode _, StreamJoinNode _ -> UNBOUNDED;
-            case FilterNode _,
-                    LookupJoinNode _,
-                    OverNode _,
-                    GapFillNode _,
-                    WindowTopNNode _ ->
+            case FilterNode _, LookupJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
                 boundColumnSpan(name, node.getInputs().getFirst());
         };
     }

@@ -1,13 +1,14 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.expression.RankFunction;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
-import io.bullpen.plan.logical.InputRequirements.Order;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.RankFunction;
+import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Ranks the input rows of each window as {@link WindowTopNNode} ranks window results, and appends the window's bounds and the rank.
  * These rows are window results, which the rank orders within a key.

@@ -1,8 +1,9 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.table.StreamTable;
+import java.util.List;
+
 /** Produces the accepted rows of {@code table}, under the table's column names. */
 @Stored("Scan")
 public record ScanNode(@Stored("table") StreamTable table) implements LogicalNode {

@@ -1,11 +1,12 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Is {@link WindowAggregateNode} for sessions. The session of a key starts at a row, and ends {@code gapNanos} after its last row. Times
  * are first rounded down to the precision of the bounds.

@@ -1,9 +1,10 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Produces the columns of both inputs for each pair of rows that has equal keys without a NULL, lies in {@code range} and
  * satisfies {@code condition}. If {@code outer}, a left row without such a pair gets NULLs. A pair for which

@@ -1,12 +1,13 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.logical.InputRequirements.Order;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /** Produces the keys, the window bounds and the calls, once for each window and key that has a row. */
 @Stored("WindowAggregate")
 public record WindowAggregateNode(

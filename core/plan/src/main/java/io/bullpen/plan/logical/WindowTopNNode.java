@@ -1,12 +1,13 @@
 package io.bullpen.plan.logical;
 
-import java.util.List;
-import io.bullpen.plan.expression.RankFunction;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.Stored;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.RankFunction;
+import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.InputRequirements.Order;
+import java.util.List;
+
 /**
  * Appends the BIGINT {@code rank} of each result among those of its window and {@code keys}, and keeps the rows
  * whose rank is at most {@code limit}. Rows of one key leave in sorted order, in which ties follow event order.

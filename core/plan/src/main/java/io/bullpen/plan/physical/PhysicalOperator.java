@@ -40,15 +40,15 @@ public sealed interface PhysicalOperator {
     sealed interface RowWise extends PhysicalOperator {}
 
     /** Keeps state for each value of its keys, which checkpoints store under the ID of its node. */
-sealed interface Stateful extends PhysicalOperator {
-/** Returns where the state of a key lives. Its expressions are among the operator's keys. */
-Routing placement();
+    sealed interface Stateful extends PhysicalOperator {
+        /** Returns where the state of a key lives. Its expressions are among the operator's keys. */
+        Routing placement();
 
-/** Returns what the state holds. An operator with the same node ID needs no further state if it lists nothing else. */
-List<?> listStateParts();
-}
+        /** Returns what the state holds. An operator with the same node ID needs no further state if it lists nothing else. */
+        List<?> listStateParts();
+    }
 
-/** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
+    /** Keeps the rows for which {@code predicate} is TRUE, and reports those for which it is an error. */
     record Filter(Expression predicate) implements RowWise {}
 
     /** Removes and reports rows with an error in {@code expressions}, so that keys and arguments hold none. */
@@ -106,12 +106,12 @@ List<?> listStateParts();
      *
      * @param keyTimeoutNanos a key without a row for longer than this never has another; {@code Long.MAX_VALUE} if any may
      */
-    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos) implements Stateful {
-@Override
-public List<?> listStateParts() {
-return calls;
-}
-
+    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos)
+            implements Stateful {
+        @Override
+        public List<?> listStateParts() {
+            return calls;
+        }
 
         /** Returns how long a row can stay in a frame, or {@code Long.MAX_VALUE} if time does not bound that. */
         public long getLongestFrameNanos() {
@@ -172,7 +172,8 @@ return calls;
             ColumnReference windowEnd,
             List<AggregateCall> calls,
             Routing placement,
-            boolean ordered) implements Stateful {
+            boolean ordered)
+            implements Stateful {
         public WindowMerge(
                 Window window,
                 List<NamedExpression> keys,
@@ -183,13 +184,12 @@ return calls;
             this(window, keys, windowStart, windowEnd, calls, placement, false);
         }
 
-        
-@Override
-public List<?> listStateParts() {
-return calls;
-}
+        @Override
+        public List<?> listStateParts() {
+            return calls;
+        }
 
-public WindowMerge withOrderedInput() {
+        public WindowMerge withOrderedInput() {
             return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true);
         }
     }
@@ -198,11 +198,9 @@ public WindowMerge withOrderedInput() {
     sealed interface WholeKey extends Stateful permits TopRows, SessionStarts, SessionGroups, FilledWindows {
         List<Expression> keys();
 
-        
-
         /** Returns the output columns that are part of the state only while a query needs them. */
         @Override
-List<ColumnReference> listStateParts();
+        List<ColumnReference> listStateParts();
 
         /** Returns the operator that serves the consumers of this one and of {@code other}, which has the same node ID. */
         WholeKey addColumnsOf(WholeKey other);
@@ -250,7 +248,8 @@ List<ColumnReference> listStateParts();
             JoinRange range,
             Expression condition,
             boolean outer,
-            Routing placement) implements Combining, Stateful {
+            Routing placement)
+            implements Combining, Stateful {
         public static final ColumnReference LEFT_TIME = new ColumnReference("$left_time", TIME.type());
 
         /** Is NULL exactly if the left row has no match. */
@@ -264,13 +263,13 @@ List<ColumnReference> listStateParts();
             return new Join(newInputColumns, keys, range, condition, outer, placement);
         }
 
-        
-@Override
-public List<?> listStateParts() {
-return Stream.concat(inputColumns.stream().flatMap(List::stream), Stream.of(range)).toList();
-}
+        @Override
+        public List<?> listStateParts() {
+            return Stream.concat(inputColumns.stream().flatMap(List::stream), Stream.of(range))
+                    .toList();
+        }
 
-/** Returns {@code keys} as expressions over the input at {@code inputIndex}. */
+        /** Returns {@code keys} as expressions over the input at {@code inputIndex}. */
         public List<Expression> listInputKeys(int inputIndex) {
             return Expressions.substituteAll(
                     keys,

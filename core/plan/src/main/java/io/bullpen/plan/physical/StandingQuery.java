@@ -1,11 +1,11 @@
 package io.bullpen.plan.physical;
 
-import java.util.function.Consumer;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,9 +75,9 @@ public record StandingQuery(
 
     private StandingQuery withCohorts(int newCohort, @Nullable Integer newNamingCohort) {
         return copyWith(copy -> {
-copy.cohort = newCohort;
-copy.namingCohort = newNamingCohort;
-});
+            copy.cohort = newCohort;
+            copy.namingCohort = newNamingCohort;
+        });
     }
 
     public StandingQuery withSchemaId(int newSchemaId) {
@@ -109,19 +109,33 @@ copy.namingCohort = newNamingCohort;
         return (firstTask + Math.floorMod(name.hashCode(), rotationLimit)) % taskCount;
     }
 
-private StandingQuery copyWith(Consumer<Copy> change) {
-Copy copy = new Copy();
-change.accept(copy);
-return new StandingQuery(id, name, copy.plan, startNanos, copy.strategy, copy.placement, format, partitionCount, copy.cohort, copy.namingCohort, copy.schemaId);
-}
+    private StandingQuery copyWith(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new StandingQuery(
+                id,
+                name,
+                copy.plan,
+                startNanos,
+                copy.strategy,
+                copy.placement,
+                format,
+                partitionCount,
+                copy.cohort,
+                copy.namingCohort,
+                copy.schemaId);
+    }
 
-/** The components that can change. */
-private final class Copy {
-LogicalPlan plan = plan();
-Strategy strategy = strategy();
-Placement placement = placement();
-int cohort = cohort();
-@Nullable Integer namingCohort = namingCohort();
-int schemaId = schemaId();
-}
+    /** The components that can change. */
+    private final class Copy {
+        LogicalPlan plan = plan();
+        Strategy strategy = strategy();
+        Placement placement = placement();
+        int cohort = cohort();
+
+        @Nullable
+        Integer namingCohort = namingCohort();
+
+        int schemaId = schemaId();
+    }
 }

@@ -1,11 +1,11 @@
 package io.bullpen.plan.table;
 
-import java.util.function.Consumer;
 import io.bullpen.data.Column;
 import io.bullpen.data.Stored;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,16 +106,16 @@ public record StreamTable(
 
     public StreamTable withSource(String newTopic, @Nullable SourcePartitioning newPartitioning) {
         return copyWith(copy -> {
-copy.topic = newTopic;
-copy.partitioning = newPartitioning;
-});
+            copy.topic = newTopic;
+            copy.partitioning = newPartitioning;
+        });
     }
 
     public StreamTable withColumns(List<Column> newColumns, List<ColumnSource> newSources) {
         return copyWith(copy -> {
-copy.columns = newColumns;
-copy.sources = newSources;
-});
+            copy.columns = newColumns;
+            copy.sources = newSources;
+        });
     }
 
     /** Returns the table as it was when it had only the first {@code count} columns. */
@@ -123,17 +123,31 @@ copy.sources = newSources;
         return withColumns(columns.subList(0, count), sources.subList(0, count));
     }
 
-private StreamTable copyWith(Consumer<Copy> change) {
-Copy copy = new Copy();
-change.accept(copy);
-return new StreamTable(name, copy.columns, timeColumnIndex, latenessNanos, copy.topic, format, maxFutureSkewNanos, timestampUnitNanos, copy.partitioning, options, copy.sources);
-}
+    private StreamTable copyWith(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new StreamTable(
+                name,
+                copy.columns,
+                timeColumnIndex,
+                latenessNanos,
+                copy.topic,
+                format,
+                maxFutureSkewNanos,
+                timestampUnitNanos,
+                copy.partitioning,
+                options,
+                copy.sources);
+    }
 
-/** The components that can change. */
-private final class Copy {
-List<Column> columns = columns();
-String topic = topic();
-@Nullable SourcePartitioning partitioning = partitioning();
-List<ColumnSource> sources = sources();
-}
+    /** The components that can change. */
+    private final class Copy {
+        List<Column> columns = columns();
+        String topic = topic();
+
+        @Nullable
+        SourcePartitioning partitioning = partitioning();
+
+        List<ColumnSource> sources = sources();
+    }
 }

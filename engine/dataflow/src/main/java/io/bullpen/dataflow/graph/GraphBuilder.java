@@ -213,8 +213,8 @@ final class GraphBuilder {
         }
         NodeOutput input = getInput(node);
         switch (node.operator()) {
-            case PhysicalOperator.Stateful _, PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.Output _ -> input.getScope().addConsumer(computedRows);
+            case PhysicalOperator.Stateful _, PhysicalOperator.PaneAggregate _, PhysicalOperator.Output _ ->
+                input.getScope().addConsumer(computedRows);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
@@ -364,18 +364,19 @@ final class GraphBuilder {
         };
     }
 
-    private Operator addStatefulNode(String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
+    private Operator addStatefulNode(
+            String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
         StatefulNode predecessor =
                 previous == null ? null : previous.statefulNodes().get(nodeId);
-        StatefulNode stateful =
-                predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
-                        ? predecessor
-                        : new StatefulNode(
-                                nodeId, operator,
-                                new OperatorLinks(input, downstream),
-                                keys -> shareKeyTable(input, keys),
-                                memory,
-                                predecessor);
+        StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
+                ? predecessor
+                : new StatefulNode(
+                        nodeId,
+                        operator,
+                        new OperatorLinks(input, downstream),
+                        keys -> shareKeyTable(input, keys),
+                        memory,
+                        predecessor);
         if (operator instanceof PhysicalOperator.WindowMerge merge) {
             // A reattached operator's table stays available to later plans.
             shareKeyTable(input, merge.keys());

@@ -4,7 +4,6 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.WindowGrid;
-import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.SessionStarts;
@@ -31,7 +30,7 @@ record KeyedPlan(
     private static final double MAX_COLD_SECONDS = 60;
 
     static KeyedPlan of(PhysicalOperator.Stateful operator) {
-return switch (operator) {
+        return switch (operator) {
             case PhysicalOperator.WindowMerge merge ->
                 new KeyedPlan(
                         merge.keys().stream().map(NamedExpression::expression).toList(),

@@ -5,7 +5,6 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
@@ -39,7 +38,7 @@ final class StatefulNode extends ManagedOperator<StatefulOperator> {
     private static final int PAGES_PER_YIELD = 128;
 
     private final String id;
-private final PhysicalOperator.Stateful operator;
+    private final PhysicalOperator.Stateful operator;
     private final KeyedPlan plan;
     private final OperatorLinks links;
     private final BoundColumns keyColumns;
@@ -69,7 +68,8 @@ private final PhysicalOperator.Stateful operator;
 
     /** Creates an empty operator, to which {@link #migrateState} later moves the state of {@code predecessor}. */
     StatefulNode(
-            String id, PhysicalOperator.Stateful operator,
+            String id,
+            PhysicalOperator.Stateful operator,
             OperatorLinks links,
             Function<List<NamedExpression>, SharedKeyTable> keyTables,
             GraphMemory memory,
@@ -81,7 +81,7 @@ private final PhysicalOperator.Stateful operator;
                 keyed.panes() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
                 memory);
         this.id = id;
-this.operator = operator;
+        this.operator = operator;
         this.links = links;
         this.memory = memory;
         this.predecessor = predecessor;

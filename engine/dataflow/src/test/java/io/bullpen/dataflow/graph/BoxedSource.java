@@ -60,7 +60,7 @@ final class BoxedSource implements TaskGraph.SourceRows {
     }
 
     /** Returns a source with all rows of {@code workload}, whose first column is the offset and whose last is the time. */
-    static BoxedSource createWithRows(Workload workload, Random random) {
+    static BoxedSource createWithRows(GraphWorkload workload, Random random) {
         BoxedSource source = new BoxedSource(workload.stream(), random);
         workload.rows()
                 .forEach(row -> source.addRow(

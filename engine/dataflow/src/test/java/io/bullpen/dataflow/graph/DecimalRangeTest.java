@@ -153,13 +153,14 @@ class DecimalRangeTest {
             labels.add(List.of(BigDecimal.valueOf(digit, 8), "fraction " + digit));
             labels.add(List.of(BigDecimal.valueOf(100_000_000L * (digit + 1), 8), "integer " + digit));
         }
-        Workload workload = new Workload(List.of(STREAM), LABELS, queriesByName, generateRows(), () -> labels);
-        Scenario scenario = new Scenario(workload, random);
+        GraphWorkload workload =
+                new GraphWorkload(List.of(STREAM), LABELS, queriesByName, generateRows(), () -> labels);
+        GraphScenario scenario = new GraphScenario(workload, random);
 
         List<List<List<Object>>> rowsByQueryId = scenario.checkEngineOutput();
 
         try (DuckDbOracle oracle = new DuckDbOracle(workload, scenario)) {
-            for (Scenario.Lifetime lifetime : scenario.getLifetimes()) {
+            for (GraphScenario.Lifetime lifetime : scenario.getLifetimes()) {
                 StandingQuery query = lifetime.query();
                 oracle.assertEqualRows(
                         new RandomQuery(

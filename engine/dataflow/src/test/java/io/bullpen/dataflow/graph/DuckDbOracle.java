@@ -72,7 +72,7 @@ final class DuckDbOracle implements AutoCloseable {
     private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
     private final Statement statement = connection.createStatement();
 
-    DuckDbOracle(Workload workload, Scenario scenario) throws SQLException {
+    DuckDbOracle(GraphWorkload workload, GraphScenario scenario) throws SQLException {
         statement.execute(SETUP);
         List<List<Object>> events = new ArrayList<>();
         for (EventRow row : scenario.getRows()) {
@@ -98,7 +98,8 @@ final class DuckDbOracle implements AutoCloseable {
     }
 
     /** Asserts that {@code actual} equals DuckDB's result of {@code query} during {@code lifetime}, in event order. */
-    void assertEqualRows(RandomQuery query, Scenario.Lifetime lifetime, List<List<Object>> actual) throws SQLException {
+    void assertEqualRows(RandomQuery query, GraphScenario.Lifetime lifetime, List<List<Object>> actual)
+            throws SQLException {
         statement.execute("SET VARIABLE start_nanos = %d; SET VARIABLE end_nanos = %d"
                 .formatted(lifetime.query().startNanos(), lifetime.endNanos()));
         List<List<Object>> expected = runQuery(query);

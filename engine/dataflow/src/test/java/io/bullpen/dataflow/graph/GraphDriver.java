@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 
 /** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so little memory that they evict their state. */
 final class GraphDriver {
-    private final Workload workload;
-    private final Scenario scenario;
+    private final GraphWorkload workload;
+    private final GraphScenario scenario;
     private final Random random;
     private final Random memoryRandom;
     private final int chainLength;
@@ -44,7 +44,7 @@ final class GraphDriver {
         private TaskGraph graph;
     }
 
-    GraphDriver(Workload workload, Scenario scenario, Random random) {
+    GraphDriver(GraphWorkload workload, GraphScenario scenario, Random random) {
         this.workload = workload;
         this.scenario = scenario;
         this.random = random;
@@ -140,7 +140,7 @@ final class GraphDriver {
         }
         Collections.shuffle(released, random);
         for (EventRow row : released) {
-            int keyGroup = KeyGroups.getFirst(row.partition(), Workload.PARTITION_COUNT);
+            int keyGroup = KeyGroups.getFirst(row.partition(), GraphWorkload.PARTITION_COUNT);
             tasks.get(KeyGroups.getOwner(keyGroup, tasks.size()))
                     .sources
                     .get(workload.getStreamIndex(row.offset()))

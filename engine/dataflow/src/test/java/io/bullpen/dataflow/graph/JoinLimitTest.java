@@ -22,7 +22,7 @@ class JoinLimitTest {
     @Test
     void failsTheQueriesOfAJoinWhoseStepWouldNotEnd() throws IOException {
         Random random = new Random(1);
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 20_000);
         LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of("""
                 SELECT 1 FROM trades l JOIN trades r

@@ -26,7 +26,7 @@ class PagedWindowTest {
     @Test
     void yieldsTheThreadDuringAWindowEndOverEvictedKeys(@TempDir Path spillDirectory) throws IOException {
         Random random = new Random(1);
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 50_000);
         LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of("""
                 SELECT SUM(quantity) AS total FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' DAY))

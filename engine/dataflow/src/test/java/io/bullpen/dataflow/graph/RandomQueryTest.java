@@ -38,13 +38,13 @@ class RandomQueryTest {
     void equalsReferenceAndDuckDb(int seed) throws SQLException {
         RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.PORTABLE);
         Map<String, RandomQuery> queriesByName = generateQueries(generator, QUERY_COUNT);
-        Workload workload = createWorkload(seed, generator, queriesByName, ROW_COUNT);
-        Scenario scenario = new Scenario(workload, new Random(Hashing.mixWord(seed)));
+        GraphWorkload workload = createWorkload(seed, generator, queriesByName, ROW_COUNT);
+        GraphScenario scenario = new GraphScenario(workload, new Random(Hashing.mixWord(seed)));
 
         List<List<List<Object>>> rowsByQueryId = scenario.checkEngineOutput();
 
         try (DuckDbOracle oracle = new DuckDbOracle(workload, scenario)) {
-            for (Scenario.Lifetime lifetime : scenario.getLifetimes()) {
+            for (GraphScenario.Lifetime lifetime : scenario.getLifetimes()) {
                 StandingQuery query = lifetime.query();
                 oracle.assertEqualRows(queriesByName.get(query.name()), lifetime, rowsByQueryId.get(query.id()));
             }
@@ -59,10 +59,10 @@ class RandomQueryTest {
         // Every eighth seed has fewer queries, and steps of several batches.
         int scale = seed % 8 == 7 ? 6 : 1;
         RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.FULL);
-        Workload workload =
+        GraphWorkload workload =
                 createWorkload(seed, generator, generateQueries(generator, QUERY_COUNT / scale), ROW_COUNT * scale);
 
-        new Scenario(workload, new Random(Hashing.mixWord(seed))).checkEngineOutput();
+        new GraphScenario(workload, new Random(Hashing.mixWord(seed))).checkEngineOutput();
     }
 
     private static Map<String, RandomQuery> generateQueries(RandomWorkload generator, int minimumCount) {
@@ -79,11 +79,11 @@ class RandomQueryTest {
         return queriesByName;
     }
 
-    private static Workload createWorkload(
+    private static GraphWorkload createWorkload(
             int seed, RandomWorkload generator, Map<String, RandomQuery> queriesByName, int rowCount) {
         Map<String, SqlText> textsByName = new LinkedHashMap<>();
         queriesByName.forEach((name, query) -> textsByName.put(name, SqlText.of(query.sql())));
-        Workload workload = new Workload(
+        GraphWorkload workload = new GraphWorkload(
                 List.of(generator.getStream()),
                 generator.getReference(),
                 textsByName,

@@ -78,7 +78,7 @@ class ReferenceEquivalenceTest {
     @MethodSource("listSeeds")
     void removesResultRowsAboveTheSizeLimit(int seed) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/large-results.sql"), 10);
         String venue = "é".repeat(StandingQuery.MAX_RESULT_STRING_BYTES / 2);
         for (int offset = 4; offset < 8; offset++) {
@@ -89,22 +89,22 @@ class ReferenceEquivalenceTest {
                 QueryTranslator.translateQuery(workload.queriesByName().get("plain"), List.of(workload.stream()));
 
         ReferenceExecutor.Result result =
-                ReferenceExecutor.of(plan).executeRows(new Scenario(workload, random).getRows());
+                ReferenceExecutor.of(plan).executeRows(new GraphScenario(workload, random).getRows());
 
         assertThat(result.errors())
                 .allMatch(removed -> removed.error() == EvaluationError.RESULT_TOO_LARGE)
                 .extracting(ReferenceExecutor.RowError::offset)
                 .containsExactlyInAnyOrder(6L, 7L);
-        new Scenario(workload, random).checkEngineOutput();
+        new GraphScenario(workload, random).checkEngineOutput();
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void runsJoinsAndUnionsOfTwoStreams(int seed) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/several-streams.sql"), 500);
-        new Scenario(
+        new GraphScenario(
                         (seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload)
                                 .withSecondStream(random),
                         random)
@@ -127,8 +127,8 @@ class ReferenceEquivalenceTest {
 
     private static void checkTradeQueries(Path queryFile, int seed, int rowCount) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
-        Workload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
-        new Scenario(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random)
+        GraphWorkload workload = new TradeWorkloads(random).createWorkload(queryFile, rowCount);
+        new GraphScenario(seed % 3 == 2 ? workload.withPartitioning(TradeWorkloads.SYMBOL_COLUMN) : workload, random)
                 .checkEngineOutput();
     }
 }

@@ -41,7 +41,7 @@ class StageCountTest {
 
     @Test
     void splitsKeysBeforeAPaneThatIsDerivedFromAFinerOne() throws IOException {
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(new Random(0)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 1);
         List<StandingQuery> queries = new ArrayList<>();
         for (String clauses :
@@ -79,10 +79,10 @@ class StageCountTest {
     @Test
     void releasesAGraphThatHasRunAndWhoseOperatorsContinue() throws IOException {
         Random random = new Random(0);
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 500);
         BoxedSource source = new BoxedSource(workload.stream(), random);
-        Scenario scenario = new Scenario(workload, random);
+        GraphScenario scenario = new GraphScenario(workload, random);
         scenario.getRows().forEach(source::addRow);
         ReferenceRows rows = new ReferenceRows(Map.of(List.of("A"), List.of("A", "sector", "industry")));
         WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
@@ -106,7 +106,7 @@ class StageCountTest {
     }
 
     private static PhysicalPlan buildPlan(String queryKeyword, boolean split) throws IOException {
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(new Random(0)).createWorkload(TradeWorkloads.DIRECTORY.resolve("standard.sql"), 1);
         List<StandingQuery> queries = new ArrayList<>();
         workload.queriesByName().forEach((name, sql) -> {

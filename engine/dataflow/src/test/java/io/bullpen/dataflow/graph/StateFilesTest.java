@@ -28,7 +28,7 @@ class StateFilesTest {
 
     @BeforeEach
     void createGraph() throws IOException {
-        Workload workload =
+        GraphWorkload workload =
                 new TradeWorkloads(new Random(1)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 0);
         List<StandingQuery> queries = new ArrayList<>();
         for (int seconds = 1; seconds <= 2 * CHAIN_LENGTH; seconds++) {

@@ -49,7 +49,7 @@ final class TradeWorkloads {
                 .toList();
     }
 
-    Workload createWorkload(Path queryFile, int rowCount) throws IOException {
+    GraphWorkload createWorkload(Path queryFile, int rowCount) throws IOException {
         List<Table> tables = parseStatements(DIRECTORY.resolve("schema.sql"), Statement.CreateTable.class)
                 .map(Statement.CreateTable::table)
                 .toList();
@@ -58,7 +58,7 @@ final class TradeWorkloads {
                 .forEach(query -> queries.put(query.name(), query.query()));
         List<List<Object>> rows =
                 LongStream.range(0, rowCount).mapToObj(this::drawTrade).toList();
-        return new Workload(
+        return new GraphWorkload(
                 List.of((StreamTable) tables.getFirst()),
                 (ReferenceTable) tables.getLast(),
                 queries,

@@ -119,8 +119,8 @@ class WindowExamplesTest {
                 .containsExactly(expectedRows.split(", ", -1));
         queriesByName.put("query_" + queriesByName.size(), SqlText.of(query));
         for (int seed = 0; seed < 4; seed++) {
-            new Scenario(
-                            new Workload(List.of(STREAM), LABELS, queriesByName, rows, List::of),
+            new GraphScenario(
+                            new GraphWorkload(List.of(STREAM), LABELS, queriesByName, rows, List::of),
                             new Random(Hashing.mixWord(seed)))
                     .checkEngineOutput();
         }

@@ -12,7 +12,7 @@ import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.CallStart;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
-import io.bullpen.runtime.over.frame.TimeRange;
+import io.bullpen.runtime.over.frame.RangeFrameSizes;
 import io.bullpen.runtime.over.frame.TimeRanges;
 import io.bullpen.runtime.over.function.AccumulatorTable;
 import io.bullpen.runtime.over.function.FrameColumn;
@@ -54,7 +54,7 @@ final class ArgumentSeries {
     private final List<HistoryCodec> codecs;
     private final Supplier<Frames> frameBuffer;
     private final int longestFrameRows;
-    private final @Nullable TimeRange longestRange;
+    private final @Nullable RangeFrameSizes longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
@@ -205,7 +205,7 @@ final class ArgumentSeries {
             if (readsEarlierRows(call)) {
                 Frame frame = call.frame();
                 boolean hasRange = frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED;
-                TimeRange range = hasRange ? getRange(frame.preceding()) : null;
+                RangeFrameSizes range = hasRange ? getRange(frame.preceding()) : null;
                 results.add(
                         addColumn(call, new FrameBounds(frame, range, values, start, frameBuffer), earliestColumns));
             } else {
@@ -229,7 +229,7 @@ final class ArgumentSeries {
                 : column;
     }
 
-    private TimeRange getRange(long precedingNanos) {
+    private RangeFrameSizes getRange(long precedingNanos) {
         return Objects.requireNonNull(times).getOrCreateRange(precedingNanos);
     }
 

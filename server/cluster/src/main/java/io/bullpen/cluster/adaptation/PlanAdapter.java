@@ -18,14 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /** Records a new plan version for a dataflow when its recent frequent keys call for other key splits. */
 public record PlanAdapter(
-            ClusterControl control,
-            SampleCollector samples,
-            LatencyMonitor latency,
-            PlanCostCache costCache,
-            Scope term) {
+        ClusterControl control, SampleCollector samples, LatencyMonitor latency, PlanCostCache costCache, Scope term) {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
     private static final int POLL_MILLIS = 250;
-
 
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);

@@ -25,7 +25,6 @@ public record StrategyAdapter(ClusterControl control, Scope term, Executor plann
     private static final Logger LOGGER = LoggerFactory.getLogger(StrategyAdapter.class);
     private static final int REVISION_INTERVAL_MILLIS = 15_000;
 
-
     public void start() {
         term.repeatWithDelay(
                 REVISION_INTERVAL_MILLIS,

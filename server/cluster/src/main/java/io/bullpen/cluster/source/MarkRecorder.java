@@ -22,7 +22,6 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 5000;
     private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
-
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();

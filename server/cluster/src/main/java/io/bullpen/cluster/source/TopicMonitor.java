@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 2000;
 
-
     public void start() {
         term.repeatWithDelay(
                 POLL_MILLIS,

@@ -14,7 +14,6 @@ public record CatalogCompactor(ClusterControl control, CatalogLog catalogLog, Sc
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogCompactor.class);
     private static final int POLL_MILLIS = 60_000;
 
-
     public void start() {
         term.repeatWithDelay(
                 POLL_MILLIS, () -> catalogLog.isSnapshotDue() ? compactCatalog() : CompletableFuture.allOf());

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -17,7 +16,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.StateReuse;
@@ -86,9 +85,7 @@ final class QuerySuccession {
         if (reusable.isEmpty()) {
             return writer.hasRecordedEnd()
                             || !draft.plan().getTimeRequirements().dependsOnlyOnWindows()
-                            || !draft.plan()
-                                    .listNodes(StreamJoinNode.class)
-                                    .isEmpty()
+                            || !draft.plan().listNodes(StreamJoinNode.class).isEmpty()
                     ? rebuildState()
                     : switchAtBoundary();
         }

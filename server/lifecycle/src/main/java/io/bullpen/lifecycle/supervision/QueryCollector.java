@@ -22,7 +22,6 @@ import java.util.stream.Collectors;
 record QueryCollector(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 500;
 
-
     void start() {
         term.repeatWithDelay(POLL_MILLIS, this::removeFinished);
     }

@@ -19,7 +19,6 @@ import java.util.List;
 record QuerySwitcher(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 100;
 
-
     void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();

@@ -1,17 +1,5 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.RowTopNNode;
-import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -22,7 +10,19 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +63,7 @@ record Derivation(LogicalNode node, List<Span> spans) {
             List<OverCall> calls =
                     List.of(new OverCall(time, EARLIER_PEERS, 0), new OverCall(number, EARLIER_PEERS, 0));
             return new NumberedRows(
-                    new OverNode(input, keys, calls, 0),
-                    new RowPosition(time.toReference(), number.toReference()));
+                    new OverNode(input, keys, calls, 0), new RowPosition(time.toReference(), number.toReference()));
         }
     }
 
@@ -103,11 +102,8 @@ record Derivation(LogicalNode node, List<Span> spans) {
                                 topN.function()),
                         rows.spans);
             }
-            case ScanNode _,
-                    FilterNode _,
-                    ProjectNode _,
-                    LookupJoinNode _,
-                    UnionNode _ -> new Derivation(node, List.of());
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _ ->
+                new Derivation(node, List.of());
         };
     }
 

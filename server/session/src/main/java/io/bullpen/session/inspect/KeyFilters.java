@@ -1,13 +1,13 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.ArrayList;
 import java.util.HashMap;

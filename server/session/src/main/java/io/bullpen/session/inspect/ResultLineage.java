@@ -1,7 +1,5 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.Column;
@@ -11,7 +9,9 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.StreamTable;

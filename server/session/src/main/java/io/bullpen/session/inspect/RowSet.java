@@ -1,16 +1,5 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.TopNNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -23,7 +12,18 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.session.read.TimeRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,9 +63,15 @@ final class RowSet {
         List<AggregateCall> calls = switch (consumer) {
             case WindowAggregateNode aggregate -> aggregate.calls();
             case SessionAggregateNode sessions -> sessions.calls();
-            case OverNode over ->
-                over.calls().stream().map(OverCall::aggregate).toList();
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> List.of();
+            case OverNode over -> over.calls().stream().map(OverCall::aggregate).toList();
+            case ScanNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    GapFillNode _,
+                    TopNNode _,
+                    UnionNode _,
+                    StreamJoinNode _ -> List.of();
         };
         return calls.stream()
                 .flatMap(call -> call.listInputs().stream())

@@ -1,16 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.TopNNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -25,8 +14,19 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +87,15 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                         .reduce(0, Math::max);
             case SessionAggregateNode sessions -> sessions.gapNanos();
             case StreamJoinNode join when join.range().asOf() -> 0;
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, WindowAggregateNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> Long.MAX_VALUE;
+            case ScanNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    WindowAggregateNode _,
+                    GapFillNode _,
+                    TopNNode _,
+                    UnionNode _,
+                    StreamJoinNode _ -> Long.MAX_VALUE;
         };
     }
 
@@ -123,8 +131,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
     }
 
     /** The other calls remain, because an error in their arguments removes a row from all frames. */
-    private static LogicalNode selectFramesBelow(
-            OverNode over, AggregateCall call, long precedingRows, long limit) {
+    private static LogicalNode selectFramesBelow(OverNode over, AggregateCall call, long precedingRows, long limit) {
         List<OverCall> calls = new ArrayList<>(over.calls());
         calls.add(new OverCall(call, new Frame(Frame.Unit.ROWS, precedingRows), 0));
         return new FilterNode(

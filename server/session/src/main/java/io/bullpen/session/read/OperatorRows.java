@@ -1,9 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
@@ -18,6 +14,10 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;

@@ -1,6 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
@@ -19,6 +18,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.value.ResultCursor;

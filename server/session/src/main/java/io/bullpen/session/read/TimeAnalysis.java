@@ -1,17 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.plan.logical.RowTopNNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -22,10 +10,22 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.value.RowEvaluator;
@@ -50,11 +50,19 @@ public final class TimeAnalysis {
                 .mapToObj(index -> boundOutputTimes(node.getInputs().get(index)).minus(boundInputShift(node, index)))
                 .toList();
         return switch (node) {
-            case FilterNode filter ->
-                inputs.getFirst().intersect(boundTimes(filter.predicate(), true, filter.input()));
+            case FilterNode filter -> inputs.getFirst().intersect(boundTimes(filter.predicate(), true, filter.input()));
             case UnionNode _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
             case StreamJoinNode join when join.outer() -> inputs.getFirst();
-            case ScanNode _, ProjectNode _, LookupJoinNode _, OverNode _, WindowAggregateNode _, SessionAggregateNode _, GapFillNode _, RowTopNNode _, WindowTopNNode _, StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
+            case ScanNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    OverNode _,
+                    WindowAggregateNode _,
+                    SessionAggregateNode _,
+                    GapFillNode _,
+                    RowTopNNode _,
+                    WindowTopNNode _,
+                    StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
         };
     }
 
@@ -100,13 +108,8 @@ public final class TimeAnalysis {
                         : left.plus(new TimeRange(range.lowerNanos(), range.upperNanos()))
                                 .intersect(new TimeRange(Long.MIN_VALUE, 0));
             }
-            case ScanNode _,
-                    FilterNode _,
-                    ProjectNode _,
-                    LookupJoinNode _,
-                    UnionNode _,
-                    OverNode _,
-                    WindowTopNNode _ -> TimeRange.ZERO;
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _, OverNode _, WindowTopNNode _ ->
+                TimeRange.ZERO;
         };
     }
 
@@ -216,7 +219,14 @@ public final class TimeAnalysis {
                         .map(input -> boundColumnOffset(column, input))
                         .reduce(TimeRange.EMPTY, TimeRange::span);
             // The input of a join that lacks the column does not bound it.
-            case FilterNode _, LookupJoinNode _, OverNode _, GapFillNode _, RowTopNNode _, WindowTopNNode _, StreamJoinNode _ -> IntStream.range(0, node.getInputs().size())
+            case FilterNode _,
+                    LookupJoinNode _,
+                    OverNode _,
+                    GapFillNode _,
+                    RowTopNNode _,
+                    WindowTopNNode _,
+                    StreamJoinNode _ ->
+                IntStream.range(0, node.getInputs().size())
                         .mapToObj(index -> boundColumnOffset(
                                         column, node.getInputs().get(index))
                                 .plus(boundInputShift(node, index)))

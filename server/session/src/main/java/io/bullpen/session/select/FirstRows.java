@@ -1,10 +1,9 @@
 package io.bullpen.session.select;
 
-import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.session.select.RowComparator.KeyedRow;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;

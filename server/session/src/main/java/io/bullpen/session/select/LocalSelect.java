@@ -1,16 +1,16 @@
 package io.bullpen.session.select;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.session.read.OperatorRows;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
@@ -62,8 +62,7 @@ public final class LocalSelect {
             case FilterNode filter ->
                 new Rows(input.columns(), filterRows(input.cursor(), input.columns(), filter.predicate()));
             case ProjectNode project -> projectRows(input, project.columns());
-            case WindowTopNNode topN ->
-                new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor()));
+            case WindowTopNNode topN -> new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor()));
             default -> {
                 OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog);
                 yield new Rows(output.getColumns(), output);

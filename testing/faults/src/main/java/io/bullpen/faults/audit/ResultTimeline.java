@@ -1,10 +1,9 @@
 package io.bullpen.faults.audit;
 
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.benchmark.ResultTimeReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.faults.history.PartitionHistory;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.store.CommittedRecord;
 import java.nio.ByteBuffer;

@@ -1,9 +1,8 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.OverNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

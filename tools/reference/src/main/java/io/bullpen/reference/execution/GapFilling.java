@@ -1,7 +1,6 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.Arrays;

@@ -1,8 +1,7 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,8 +24,7 @@ final class GroupAggregation implements RowOperator {
     /** Open windows with one start have the same rows so far. */
     private final Map<Long, Map<List<@Nullable Object>, GroupContents>> groupsByStart = new HashMap<>();
 
-    GroupAggregation(
-            WindowAggregateNode node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
+    GroupAggregation(WindowAggregateNode node, Interpreter interpreter, long queryStartNanos, Parallelism parallelism) {
         this.parallelism = parallelism;
         this.queryStartNanos = queryStartNanos;
         calendar = new WindowCalendar(node.window());

@@ -1,9 +1,8 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.Comparator;

@@ -1,15 +1,15 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

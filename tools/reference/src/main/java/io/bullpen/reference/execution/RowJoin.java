@@ -1,9 +1,8 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.logical.JoinRange;
-import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import java.util.ArrayDeque;

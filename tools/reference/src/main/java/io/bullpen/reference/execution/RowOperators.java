@@ -1,18 +1,5 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.RowTopNNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.UnaryNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
-import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -20,7 +7,20 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.RowTopNNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnaryNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
@@ -200,13 +200,11 @@ final class RowOperators {
     static Stream<String> streamColumnNames(LogicalNode node) {
         return switch (node) {
             case UnionNode union -> streamColumnNames(union.inputs().getFirst());
-            case StreamJoinNode join ->
-                Stream.concat(streamColumnNames(join.left()), streamColumnNames(join.right()));
+            case StreamJoinNode join -> Stream.concat(streamColumnNames(join.left()), streamColumnNames(join.right()));
             case ScanNode scan -> scan.table().columns().stream().map(Column::name);
             case FilterNode filter -> streamColumnNames(filter.input());
             case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
-            case LookupJoinNode join ->
-                Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
+            case LookupJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
             case OverNode over ->
                 Stream.concat(
                         streamColumnNames(over.input()),

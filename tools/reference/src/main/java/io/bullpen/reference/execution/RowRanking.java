@@ -1,7 +1,6 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.plan.logical.RowTopNNode;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
 import java.util.Comparator;

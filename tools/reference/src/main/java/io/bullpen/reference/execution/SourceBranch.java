@@ -1,23 +1,23 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.TopNNode;
-import io.bullpen.plan.logical.GapFillNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TopNNode;
+import io.bullpen.plan.logical.UnionNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +90,13 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
             case ScanNode _ -> true;
             case FilterNode _, ProjectNode _, LookupJoinNode _ ->
                 isStateless(node.getInputs().getFirst());
-            case OverNode _, WindowAggregateNode _, SessionAggregateNode _, GapFillNode _, TopNNode _, UnionNode _, StreamJoinNode _ -> false;
+            case OverNode _,
+                    WindowAggregateNode _,
+                    SessionAggregateNode _,
+                    GapFillNode _,
+                    TopNNode _,
+                    UnionNode _,
+                    StreamJoinNode _ -> false;
         };
     }
 }

@@ -1,11 +1,11 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.OverNode;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.reference.execution.KeyedNode;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,8 +62,7 @@ public final class QuerySample {
             switch (keyed.node()) {
                 case OverNode over ->
                     over.calls().forEach(call -> features.add(call.aggregate().function()));
-                case WindowAggregateNode window ->
-                    window.calls().forEach(call -> features.add(call.function()));
+                case WindowAggregateNode window -> window.calls().forEach(call -> features.add(call.function()));
                 default -> {}
             }
         }

@@ -14,7 +14,7 @@ public final class FrameBounds {
     /** The size of a full ROWS frame. */
     private final int rowLimit;
 
-    private final @Nullable TimeRange range;
+    private final @Nullable RangeFrameSizes range;
     private final ArgumentValues argument;
     private final CallStart start;
     private final Supplier<Frames> frameBuffer;
@@ -27,7 +27,7 @@ public final class FrameBounds {
      */
     public FrameBounds(
             Frame frame,
-            @Nullable TimeRange range,
+            @Nullable RangeFrameSizes range,
             ArgumentValues argument,
             CallStart start,
             Supplier<Frames> frameBuffer) {

@@ -21,7 +21,7 @@ public final class TimeRanges {
     private final RowHistory history;
     private final ArgumentValues times;
     private final HistoryCodec codec;
-    private final NavigableMap<Long, TimeRange> rangesByLength = new TreeMap<>();
+    private final NavigableMap<Long, RangeFrameSizes> rangesByLength = new TreeMap<>();
     private int[] lastPeers = {};
     private boolean hasPeers;
 
@@ -32,8 +32,8 @@ public final class TimeRanges {
         codec = new HistoryCodec(times);
     }
 
-    public TimeRange getOrCreateRange(long precedingNanos) {
-        return rangesByLength.computeIfAbsent(precedingNanos, _ -> new TimeRange(precedingNanos, times));
+    public RangeFrameSizes getOrCreateRange(long precedingNanos) {
+        return rangesByLength.computeIfAbsent(precedingNanos, _ -> new RangeFrameSizes(precedingNanos, times));
     }
 
     /** Returns false if all RANGE frames are unbounded, so that no time is retained. */
@@ -59,7 +59,7 @@ public final class TimeRanges {
         times.beginBlock();
         findLastPeers(keys.getRuns(), times.getBlock().getWords());
         if (hasRanges()) {
-            rangesByLength.values().forEach(TimeRange::computeSizes);
+            rangesByLength.values().forEach(RangeFrameSizes::computeSizes);
             times.finishBlock(rangesByLength.lastEntry().getValue().getLastSizes());
         }
     }

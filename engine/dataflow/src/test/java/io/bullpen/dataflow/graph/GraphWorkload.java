@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Tables, queries and boxed stream rows. {@code referenceVersions} yields a new version of the reference table per call.
  * The {@code streams} have equal columns, and a second one gets every third row.
  */
-record Workload(
+record GraphWorkload(
         List<StreamTable> streams,
         ReferenceTable reference,
         Map<String, SqlText> queriesByName,
@@ -36,7 +36,7 @@ record Workload(
     }
 
     /** Adds the stream {@code others}. If the first is partitioned, it is partitioned alike, in another way or not at all. */
-    Workload withSecondStream(Random random) {
+    GraphWorkload withSecondStream(Random random) {
         SourcePartitioning first = stream().partitioning();
         SourcePartitioning partitioning = first == null || random.nextInt(3) == 0
                 ? null
@@ -55,17 +55,17 @@ record Workload(
                 null,
                 partitioning,
                 stream().options());
-        return new Workload(List.of(stream(), second), reference, queriesByName, rows, referenceVersions);
+        return new GraphWorkload(List.of(stream(), second), reference, queriesByName, rows, referenceVersions);
     }
 
     /** Declares the stream {@code 'partitioned-by'} a column, and omits the rows that this would reject. */
-    Workload withPartitioning(int columnIndex) {
+    GraphWorkload withPartitioning(int columnIndex) {
         var partitioning = new SourcePartitioning(columnIndex, SourcePartitioning.Partitioner.MURMUR2, PARTITION_COUNT);
         StreamTable partitioned = stream().withSource(stream().topic(), partitioning);
         List<List<Object>> accepted =
                 rows.stream().filter(row -> row.get(columnIndex) != null).toList();
         return accepted.isEmpty()
                 ? this
-                : new Workload(List.of(partitioned), reference, queriesByName, accepted, referenceVersions);
+                : new GraphWorkload(List.of(partitioned), reference, queriesByName, accepted, referenceVersions);
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Selects the first argument of the row whose last argument is least or greatest. Among rows that tie, it selects the
  * least first argument, so that the result is independent of their order.
  */
-abstract class Selection extends AggregateState {
+abstract class RowSelector extends AggregateState {
     static final int LEAST = -1;
     static final int GREATEST = 1;
 
@@ -21,7 +21,7 @@ abstract class Selection extends AggregateState {
 
     private final byte direction;
 
-    Selection(StateContext context, int direction) {
+    RowSelector(StateContext context, int direction) {
         this.direction = (byte) direction;
         values = context.domains().getFirst();
         keys = context.domains().size() > 1 ? context.domains().get(1) : null;

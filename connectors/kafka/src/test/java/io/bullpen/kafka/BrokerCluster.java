@@ -37,12 +37,12 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Real brokers in this process, with the service under test and the stock clients that it is compared with. */
-final class TestCluster implements AutoCloseable {
+final class BrokerCluster implements AutoCloseable {
     final KafkaLogService log;
     private final List<BrokerSettings> settings;
     private final Map<Integer, Broker> brokers = new ConcurrentHashMap<>();
 
-    TestCluster(List<BrokerSettings> settings) {
+    BrokerCluster(List<BrokerSettings> settings) {
         this.settings = settings;
         runForEachBroker(this::startBroker);
         log = openService(Map.of());

@@ -20,7 +20,7 @@ import java.util.function.Function;
  *
  * @param lock keeps the changes of two sessions from interleaving
  */
-record ApplyCommand(WriteCommands writes, Lock lock, Consumer<String> notices) {
+record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices) {
     Execution prepareApply(Statement.Apply statement) {
         return new Execution(ChangeEffect.buildTable(List.of()).columns(), () -> {
             lock.lockInterruptibly();

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
-public final class TimeRange {
+public final class RangeFrameSizes {
     private static final int MAX_PREFETCHED_COUNT = 64;
     private static final int MIN_LONG_RUN_LENGTH = 16;
 
@@ -35,7 +35,7 @@ public final class TimeRange {
         long[] leavingTimes = {};
     }
 
-    TimeRange(long precedingNanos, ArgumentValues times) {
+    RangeFrameSizes(long precedingNanos, ArgumentValues times) {
         this.precedingNanos = precedingNanos;
         this.times = times;
         records = times.getKeys().getRecords();

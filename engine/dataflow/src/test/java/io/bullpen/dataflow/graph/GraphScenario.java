@@ -36,10 +36,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Random stored input for a workload: source positions, reference table versions, and the lifetimes of queries. */
-final class Scenario {
+final class GraphScenario {
     private static final long SECOND_NANOS = 1_000_000_000;
 
-    private final Workload workload;
+    private final GraphWorkload workload;
     private final Random random;
     private final List<EventRow> rows;
     private final List<Lifetime> lifetimes = new ArrayList<>();
@@ -50,7 +50,7 @@ final class Scenario {
     /** A query that runs from its start until {@code endNanos}. */
     record Lifetime(StandingQuery query, long endNanos) {}
 
-    Scenario(Workload workload, Random random) {
+    GraphScenario(GraphWorkload workload, Random random) {
         this.workload = workload;
         this.random = random;
         rows = IntStream.range(0, workload.rows().size())
@@ -185,7 +185,7 @@ final class Scenario {
     private EventRow assignPartition(int offset) {
         List<Object> values = workload.rows().get(offset);
         StreamTable stream = workload.streams().get(workload.getStreamIndex(offset));
-        int partition = random.nextInt(Workload.PARTITION_COUNT);
+        int partition = random.nextInt(GraphWorkload.PARTITION_COUNT);
         if (stream.partitioning() != null) {
             int keyIndex = stream.partitioning().columnIndex();
             partition = stream.partitioning()
