@@ -53,3 +53,37 @@ lets 4 million records pile up becomes a restart. The next run also had 4 GiB an
 A kill is noticed by the peers' links, or by a link that the leader keeps to the sequencer's worker. A pause is 0.5 s of missing heartbeats. A cut link
 between two workers took the transport 3 s, and a cut from Kafka up to 5.5 s. Workers of a replicated dataflow therefore send each other heartbeats, and poll
 the catalog every 200 ms. I considered suspecting any copy whose steps stall, but holds, merges, slow brokers and long stages all look the same.
+
+## Warm-up
+
+Each worker runs the real plan on 3.3 million synthetic rows, as two tasks with exchanges and snapshots, on a thread of its own. The
+[ahead-of-time cache](start-up-cost.md) holds no machine code and gained 3 to 4%, so it was not tried again. In these runs, 2M events/s begin at once on a new cluster
+with 12 tasks on 12 cores (`scripts/measure-targets start` or `rescale`).
+
+| | highest latency, s | last second above 2 s |
+| --- | --- | --- |
+| no warm-up | 5.6 | 9 |
+| warm-up, on the same VM and build | 3.6 | 7 |
+| the same, with debug logs | 4.2 | 10 |
+| warm-up, a later build | 3.1 | 5 |
+
+So it gains about 2 s and **misses the target**. I had expected deoptimization from unrealistic profiles to be the rest, but one worker had only about 100 deoptimizations, against 580
+C2 compilations in the first 9 s. The debug logs of the 4.2 s show where the time went:
+
+| part | s |
+| --- | --- |
+| Each reader stores its first leader epochs, in two commits. On cold brokers these took up to 0.35 and 0.9 s. | 1.3 |
+| The tasks build their graphs, which they can do only at the first step. | 0.6 |
+| The row budget starts small, so nine steps cover 0.55 s of input. | 1.0 |
+| Commits take 0.2 to 0.55 s while the brokers use 13 cores. | 0.5 |
+
+The first two occur only for a dataflow's very first records, and a user's brokers are warm. I did not measure new workers on warm brokers, or a burst after a quiet night. What remains to try: build
+the graph before the first step, size the first row budget from the warm-up's output per row, and pass the synthetic rows through the decoder.
+
+## Results
+
+[The manual](../docs/standbys.md#measurements) has the figures. There was VM time for two runs of each case, not three. The first `standby` run had heaps of 2 GiB, and went on to the
+failed rescale above. In the first `rescale` run, the added worker took over in the feed's last second. Cut links need network namespaces, which only the fault test has, and its
+recorded feed was run at 20,000 trades/s. Nothing was measured with a mix or on more than four workers.
+
+After the fixes, seeds 5,000 to 6,799 of the simulation passed. Of these, 900 had a takeover, and 540 one that changed the task count.
