@@ -130,6 +130,7 @@ public record Catalog(
                     newDataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, this));
                 case CatalogChange.CompleteMerge(int primaryId, Merge merge, RowCounts rowCounts) -> {
                     DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
+                    newPlans.remove(source.id());
                     newDataflows.computeIfPresent(
                             primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
                     for (DataflowInput input : source.listInputs()) {

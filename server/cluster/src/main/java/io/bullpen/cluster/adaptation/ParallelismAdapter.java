@@ -41,13 +41,16 @@ public final class ParallelismAdapter {
         Catalog catalog = control.getCatalog();
         estimatorsByDataflow.keySet().retainAll(catalog.dataflows().keySet());
         SortedMap<Integer, TaskDemand> changed = new TreeMap<>();
-        catalog.dataflows()
-                .forEach((id, dataflow) -> costCache
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            if (!dataflow.isSideOutputPass()) {
+                costCache
                         .findCosts(catalog, dataflow)
-                        .filter(_ -> !dataflow.isSideOutputPass())
                         .map(costs -> reviseDemand(catalog, dataflow, costs))
-                        .filter(demand -> !demand.equals(catalog.getPlan(id).demand()))
-                        .ifPresent(demand -> changed.put(id, demand)));
+                        .filter(demand ->
+                                !demand.equals(catalog.getPlan(dataflow.id()).demand()))
+                        .ifPresent(demand -> changed.put(dataflow.id(), demand));
+            }
+        }
         if (changed.isEmpty()) {
             return CompletableFuture.allOf();
         }

@@ -70,7 +70,9 @@ class ParallelismTest extends ClusterFixture {
         appendEvent(0, 5000);
         runFeed(12_000);
 
-        assertThat(getCatalog().dataflows()).hasSize(2);
+        assertThat(getCatalog().dataflows())
+                .hasSize(2)
+                .containsOnlyKeys(getCatalog().plans().keySet());
         assertThat(getDataflow("shared").groupNumber()).isZero();
         assertThat(getDataflow("separate").groupNumber()).isOne();
         assertOutputIsCurrent("separate");
