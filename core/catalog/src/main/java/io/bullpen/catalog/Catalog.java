@@ -69,112 +69,15 @@ public record Catalog(
         plans = Collections.unmodifiableSortedMap(plans);
     }
 
-    /** Returns the catalog after one transaction. */
-    public Catalog apply(List<CatalogChange> changes) {
-        int newNextId = nextId;
-        LeaderEntry newLeader = leader;
-        SortedMap<String, UserEntry> newUsers = new TreeMap<>(users);
-        SortedMap<String, StreamEntry> newStreams = new TreeMap<>(streams);
-        SortedMap<String, ReferenceEntry> newReferences = new TreeMap<>(references);
-        SortedMap<String, Definition> newDefinitions = new TreeMap<>(definitions);
-        SortedMap<Integer, QueryEntry> newQueries = new TreeMap<>(queries);
-        SortedMap<Integer, DataflowEntry> newDataflows = new TreeMap<>(dataflows);
-        SortedMap<Integer, PlanEntry> newPlans = new TreeMap<>(plans);
-        List<SourceGap> newGaps = new ArrayList<>(gaps);
-        List<QueryFailure> newFailures = new ArrayList<>(failures);
-        List<HistoryEntry> newHistory = history;
-        for (CatalogChange change : changes) {
-            switch (change) {
-                case LeaderEntry entry -> newLeader = entry;
-                case UserEntry entry -> newUsers.put(entry.name(), entry);
-                case CatalogChange.RemoveUser(String name) -> newUsers.remove(name);
-                case StreamEntry entry -> newStreams.put(entry.table().name(), entry);
-                case ReferenceEntry entry -> newReferences.put(entry.table().name(), entry);
-                case CatalogChange.PutDefinition(Definition definition) ->
-                    newDefinitions.put(definition.name(), definition);
-                case CatalogChange.RemoveDefinition(String name) -> newDefinitions.remove(name);
-                case QueryEntry entry -> {
-                    newQueries.put(entry.query().id(), entry);
-                    newNextId = Math.max(newNextId, entry.query().id() + 1);
-                }
-                case DataflowEntry entry -> {
-                    if (newDataflows.put(entry.id(), entry) == null) {
-                        newDataflows.replaceAll((_, owner) -> SideOutputOwnership.addReader(owner, entry));
-                    }
-                    newNextId = Math.max(newNextId, entry.id() + 1);
-                }
-                case SourceGap gap -> newGaps.add(gap);
-                case QueryFailure failure -> newFailures.add(failure);
-                case HistoryEntry entry -> newHistory = entry.appendTo(newHistory);
-                case PlanEntry entry -> newPlans.put(entry.dataflowId(), entry);
-                case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
-                    newStreams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
-                case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
-                    newStreams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
-                case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
-                    newStreams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
-                case CatalogChange.AddColumns(StreamTable table, SchemaHistory.ColumnAddition addition) -> {
-                    newStreams.computeIfPresent(
-                            table.name(),
-                            (_, entry) -> entry.withTable(table).withSchemaHistory(SchemaHistory.ofAddition(addition)));
-                    newQueries.replaceAll((_, entry) -> entry.withQuery(
-                            entry.query().withPlan(entry.query().plan().replaceStream(table))));
-                }
-                case CatalogChange.SetTiming(String table, StreamTiming timing) ->
-                    newStreams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
-                case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
-                    newReferences.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
-                case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
-                    newStreams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
-                case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
-                    newDataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, this));
-                case CatalogChange.CompleteMerge(int primaryId, Merge merge, RowCounts rowCounts) -> {
-                    DataflowEntry source = Objects.requireNonNull(newDataflows.remove(merge.sourceId()));
-                    newPlans.remove(source.id());
-                    newDataflows.computeIfPresent(
-                            primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
-                    for (DataflowInput input : source.listInputs()) {
-                        newStreams.computeIfPresent(
-                                input.table(),
-                                (_, entry) -> entry.withSideOutputs(input.selectValues(source.sideOutputRanges())));
-                    }
-                    newQueries.replaceAll((_, query) -> query.dataflowId() == source.id()
-                            ? query.withDataflow(primaryId, listStartPoints(query))
-                            : query);
-                }
-                case CatalogChange.RemoveTable(String table) -> {
-                    newStreams.remove(table);
-                    newReferences.remove(table);
-                    newGaps.removeIf(gap -> gap.table().equals(table));
-                }
-                case CatalogChange.TakeSnapshot _ -> {}
-                case CatalogChange.RemoveQuery(int id) -> newQueries.remove(id);
-                case CatalogChange.RemoveDataflow(int id) -> {
-                    newDataflows.remove(id);
-                    newPlans.remove(id);
-                    newQueries.values().removeIf(query -> query.dataflowId() == id);
-                }
-            }
-        }
-        newFailures.removeIf(failure ->
-                newQueries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
-        return new Catalog(
-                version + 1,
-                newNextId,
-                newLeader,
-                newUsers,
-                newStreams,
-                newReferences,
-                newDefinitions,
-                newQueries,
-                newDataflows,
-                newPlans,
-                List.copyOf(newGaps),
-                List.copyOf(newFailures),
-                newHistory);
-    }
 
-    public Optional<UserEntry> findUser(String name) {
+    /** Returns the catalog after one transaction. */
+public Catalog apply(List<CatalogChange> changes) {
+CatalogBuilder next = new CatalogBuilder(this);
+changes.forEach(next::applyChange);
+return next.buildCatalog();
+}
+
+public Optional<UserEntry> findUser(String name) {
         return Optional.ofNullable(users.get(name));
     }
 
