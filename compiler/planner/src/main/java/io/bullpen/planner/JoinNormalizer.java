@@ -291,9 +291,9 @@ final class JoinNormalizer {
             return left.translateOrder(left.rows.tieBreakers()).toList();
         }
         return Stream.of(
-                        Stream.of(new SortKey(Join.LEFT_TIME, false, true)),
+                        Stream.of(SortKey.ofAscending(Join.LEFT_TIME)),
                         left.translateOrder(left.rows.listOrderKeys()),
-                        Stream.of(new SortKey(Join.RIGHT_TIME, false, true)),
+                        Stream.of(SortKey.ofAscending(Join.RIGHT_TIME)),
                         right.translateOrder(right.rows.listOrderKeys()))
                 .flatMap(Function.identity())
                 .toList();

@@ -29,6 +29,6 @@ record NormalizedRows(
         List<Expression> keys) {
     /** Returns sort keys that order rows with equal times, also where they have lost their sequences. */
     List<SortKey> listOrderKeys() {
-        return tieBreakers.isEmpty() ? List.of(new SortKey(PhysicalOperator.SEQUENCE, false, true)) : tieBreakers;
+        return tieBreakers.isEmpty() ? List.of(SortKey.ofAscending(PhysicalOperator.SEQUENCE)) : tieBreakers;
     }
 }

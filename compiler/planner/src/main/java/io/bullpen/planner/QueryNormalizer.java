@@ -485,6 +485,6 @@ final class QueryNormalizer {
     }
 
     private static List<SortKey> sortAscending(Stream<Expression> keys) {
-        return keys.map(key -> new SortKey(key, false, true)).toList();
+        return keys.map(SortKey::ofAscending).toList();
     }
 }

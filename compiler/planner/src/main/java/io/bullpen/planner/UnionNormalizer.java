@@ -96,7 +96,7 @@ final class UnionNormalizer {
     private List<SortKey> addOrderColumns() {
         valuesByColumn.put(PhysicalOperator.Combining.INPUT_INDEX, mapInputs(index -> Literal.of(index, SqlType.INT)));
         List<SortKey> tieBreakers =
-                new ArrayList<>(List.of(new SortKey(PhysicalOperator.Combining.INPUT_INDEX, false, true)));
+                new ArrayList<>(List.of(SortKey.ofAscending(PhysicalOperator.Combining.INPUT_INDEX)));
         SortedMap<Integer, Map<SortKey, List<Expression>>> columnsByKeyIndex = new TreeMap<>();
         for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
             List<SortKey> keys = inputs.get(inputIndex).listOrderKeys();

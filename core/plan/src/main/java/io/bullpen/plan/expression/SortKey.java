@@ -10,4 +10,9 @@ public record SortKey(
     public SortKey withExpression(Expression newExpression) {
         return new SortKey(newExpression, descending, nullsFirst);
     }
+
+/** Returns the order of group keys: ascending, with NULL first. */
+public static SortKey ofAscending(Expression expression) {
+return new SortKey(expression, /* descending= */ false, /* nullsFirst= */ true);
+}
 }

@@ -185,10 +185,7 @@ final class RowStore {
                 List.of(name),
                 () -> Arrays.stream(keyIds).forEach(keyId -> target.writeVarint(listRows(keyId, timeNanos))));
         for (ColumnReference column : columns) {
-            NamedSections.writeSection(
-                    target,
-                    List.of(name + "." + column.name()),
-                    () -> VectorCodec.writeRows(target, getVector(column), listedRows.elements(), listedRows.size()));
+            NamedSections.writeColumn(target, name + "." + column.name(), getVector(column), listedRows.elements(), listedRows.size());
         }
     }
 
@@ -209,17 +206,9 @@ final class RowStore {
 
         Vector[] selected = createVectors();
         for (int index = 0; index < selected.length; index++) {
-            Vector written = new Vector(columns.get(index).type());
-            ByteReader section = sections.findSection(
-                            List.of(name + "." + columns.get(index).name()))
-                    .orElse(null);
-            if (section == null) {
-                written.reset(writtenCount);
-                Arrays.fill(written.useMarks(), Vector.NULL);
-            } else {
-                VectorCodec.readRows(section, written, writtenCount);
-            }
-            selected[index].gather(written, listedRows.elements(), listedRows.size());
+            ColumnReference column = columns.get(index);
+Vector written = sections.readColumn(name + "." + column.name(), column.type(), writtenCount);
+selected[index].gather(written, listedRows.elements(), listedRows.size());
         }
         appendRows(selected, rowKeyIds.elements(), rowKeyIds.size());
     }
@@ -233,7 +222,7 @@ final class RowStore {
         long byteCount = indexCount * Integer.BYTES + (long) scratch.getWords().length * Long.BYTES;
         for (int index = 0; index < vectors.length; index++) {
             StringInterner interner = interners[index];
-            byteCount += vectors[index].getWords().length * (1L + (vectors[index].isWide() ? 2L : 1L) * Long.BYTES)
+            byteCount += vectors[index].getArrayBytes()
                     + (interner == null ? 0 : interner.getRetainedBytes());
         }
         return byteCount;

@@ -132,11 +132,7 @@ final class RowTable {
         target.writeVarint(rows.length);
         keys.writeKeys(target, Arrays.stream(rows).map(this::getKeyId).toArray(), rows.length);
         for (int index = 0; index < vectors.length; index++) {
-            Vector vector = vectors[index];
-            NamedSections.writeSection(
-                    target,
-                    List.of(columns.get(index).name()),
-                    () -> VectorCodec.writeRows(target, vector, rows, rows.length));
+            NamedSections.writeColumn(target, columns.get(index).name(), vectors[index], rows, rows.length);
         }
     }
 
@@ -160,10 +156,8 @@ final class RowTable {
         }
         NamedSections sections = new NamedSections(source);
         for (int index = 0; index < vectors.length; index++) {
-            Vector written = Vector.of(vectors[index].getType(), Collections.nCopies(writtenCount, null));
-            sections.findSection(List.of(columns.get(index).name()))
-                    .ifPresent(section -> VectorCodec.readRows(section, written, writtenCount));
-            copyToLastRows(written, added.elements(), added.size(), index);
+            Vector written = sections.readColumn(columns.get(index).name(), vectors[index].getType(), writtenCount);
+copyToLastRows(written, added.elements(), added.size(), index);
         }
         return new RestoredBlock(writtenCount, added.toIntArray(), sections);
     }
@@ -176,7 +170,7 @@ final class RowTable {
     long getRetainedBytes() {
         long byteCount = keys.getRetainedBytes() + (long) keyIds.elements().length * Integer.BYTES + countStringBytes();
         for (Vector vector : vectors) {
-            byteCount += vector.getWords().length * (1L + (vector.isWide() ? 2L : 1L) * Long.BYTES);
+            byteCount += vector.getArrayBytes();
         }
         return byteCount;
     }

@@ -55,8 +55,8 @@ final class TopRowsOperator extends WholeKeyOperator {
 
     TopRowsOperator(TopRows plan, InputBinder input, BatchConsumer downstream) {
         List<SortKey> totalOrder = new ArrayList<>(plan.order());
-        totalOrder.add(new SortKey(PhysicalOperator.TIME, false, true));
-        totalOrder.add(new SortKey(PhysicalOperator.SEQUENCE, false, true));
+        totalOrder.add(SortKey.ofAscending(PhysicalOperator.TIME));
+        totalOrder.add(SortKey.ofAscending(PhysicalOperator.SEQUENCE));
         List<Expression> sortValues =
                 totalOrder.stream().map(SortKey::expression).toList();
         List<ColumnReference> columns = new ArrayList<>(List.of(createWordColumn("$pane")));
