@@ -1,5 +1,7 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.Segment;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;

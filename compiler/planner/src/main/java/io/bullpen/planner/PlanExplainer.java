@@ -1,5 +1,8 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.QueryNormalizer;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;

@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.sharing.PlanBuilder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;

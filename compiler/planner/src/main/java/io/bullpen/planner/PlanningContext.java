@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.sharing.PlanBuilder;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 public record PlanningContext(
         StreamTable table, List<StandingQuery> running, PlanChoices choices, StreamStatistics statistics) {
 
-    PlanningContext withChoices(PlanChoices newChoices) {
+    public PlanningContext withChoices(PlanChoices newChoices) {
         return new PlanningContext(table, running, newChoices, statistics);
     }
 
@@ -38,7 +39,7 @@ public record PlanningContext(
                 running.stream().filter(query -> query.id() != queryId).toList());
     }
 
-    PhysicalPlan buildPlan() {
+    public PhysicalPlan buildPlan() {
         return PlanBuilder.buildPlan(List.of(table), running, choices);
     }
 

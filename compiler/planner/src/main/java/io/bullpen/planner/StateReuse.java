@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.sharing.DemandPushdown;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;

@@ -1,5 +1,8 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
+import io.bullpen.planner.sharing.SlicePlanner;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;

@@ -20,12 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The workloads' tables, and queries that are created one after another as in a session. */
-final class TestCatalog {
+public final class TestCatalog {
     private final List<Table> tables = new ArrayList<>();
     private final List<StandingQuery> queries = new ArrayList<>();
 
     /** Creates the tables, with {@code extraOptions} at the end of the stream's WITH clause. */
-    TestCatalog(String extraOptions) throws IOException {
+    public TestCatalog(String extraOptions) throws IOException {
         for (Statement statement : parseScript(readWorkload("schema").replace("'avro'", "'avro'" + extraOptions))) {
             tables.add(((Statement.CreateTable) statement).table());
         }
@@ -40,7 +40,7 @@ final class TestCatalog {
     }
 
     /** Runs a script of CREATE TABLE and CREATE QUERY statements and returns all queries so far. */
-    List<StandingQuery> createQueries(String script, long startNanos) {
+    public List<StandingQuery> createQueries(String script, long startNanos) {
         for (Statement statement : parseScript(script)) {
             if (statement instanceof Statement.CreateTable table) {
                 tables.add(table.table());

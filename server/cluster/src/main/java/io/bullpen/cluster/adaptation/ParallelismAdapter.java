@@ -7,7 +7,7 @@ import io.bullpen.catalog.TaskDemand;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.Scope;
-import io.bullpen.planner.PlanCosts;
+import io.bullpen.planner.skew.PlanCosts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

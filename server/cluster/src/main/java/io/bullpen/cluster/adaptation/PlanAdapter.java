@@ -9,7 +9,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.planner.KeySplitChooser;
+import io.bullpen.planner.skew.KeySplitChooser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;

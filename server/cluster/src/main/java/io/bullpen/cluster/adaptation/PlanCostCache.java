@@ -8,7 +8,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.planner.PlanCosts;
+import io.bullpen.planner.skew.PlanCosts;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.cost.StreamStatistics;
 import java.util.HashMap;

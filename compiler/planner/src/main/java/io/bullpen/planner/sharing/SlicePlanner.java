@@ -1,5 +1,8 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.functions.aggregate.AggregateDefinition;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * or lets the preceding pane do so. An operator that needs all rows of a key moves behind an unsliced twin of the
  * exchange, which shares its channel. No stateful node changes its ID or placement, so state is unaffected.
  */
-final class SlicePlanner {
+public final class SlicePlanner {
     /** Each slice receives a frame per step, so a longer frame would cost more than splitting its key saves. */
     private static final int MAX_SPLIT_FRAME_ROWS = 4096;
 
@@ -110,7 +113,7 @@ final class SlicePlanner {
     }
 
     /** Returns why the slices of a key cannot compute {@code calls} in parallel, if they cannot. */
-    static Optional<String> findObstacle(List<PhysicalOperator.StartedCall> calls) {
+    public static Optional<String> findObstacle(List<PhysicalOperator.StartedCall> calls) {
         for (PhysicalOperator.StartedCall started : calls) {
             AggregateFunction function = started.call().aggregate().function();
             if (function == AggregateFunction.EMA) {
@@ -210,7 +213,8 @@ final class SlicePlanner {
     }
 
     private @Nullable Slicing chooseSlicing(Routing routing) {
-        return isNarrow(routing)
+        // Slices go to all tasks, which would undo the choice of fewer.
+        return routing.isNarrow()
                 ? null
                 : splits.stream()
                         .flatMap(split -> split.findSlicing(routing).stream())
@@ -218,10 +222,6 @@ final class SlicePlanner {
                         .orElse(null);
     }
 
-    /** Slices go to all tasks, which would undo the choice of fewer. */
-    static boolean isNarrow(Routing routing) {
-        return routing instanceof Routing.ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT;
-    }
 
     private boolean benefitsFromSplit(PhysicalNode node) {
         return reachesOperator(
@@ -250,7 +250,7 @@ final class SlicePlanner {
         return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls());
     }
 
-    static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
+    public static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
         return findObstacle(calls).isEmpty()
                 && calls.stream()
                         .map(started -> started.call().frame())

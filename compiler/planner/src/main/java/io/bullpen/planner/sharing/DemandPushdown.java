@@ -1,5 +1,9 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.RowPipeline;
+import io.bullpen.planner.normalization.ValueList;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -27,7 +31,7 @@ import java.util.function.Predicate;
  * <p>When a new query widens the union, state lacks the earlier rows of the new keys. That is harmless, because a query
  * sees no row before its start.
  */
-final class DemandPushdown {
+public final class DemandPushdown {
     private final Set<ColumnReference> aggregateColumns = new HashSet<>();
     private final Map<String, Domain> inputDemandsByNodeId = new HashMap<>();
 
@@ -99,7 +103,7 @@ final class DemandPushdown {
     }
 
     /** Returns true if node {@code nodeId} receives, in plan {@code wide}, every key that it needs in plan {@code narrow}. */
-    static boolean coversDemand(PhysicalPlan wide, PhysicalPlan narrow, String nodeId) {
+    public static boolean coversDemand(PhysicalPlan wide, PhysicalPlan narrow, String nodeId) {
         return deriveDemand(wide, nodeId)
                 .listMissingConjuncts(deriveDemand(narrow, nodeId))
                 .isEmpty();

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -26,25 +26,25 @@ import java.util.stream.Stream;
  *
  * @param fixed the operators up to and including the last one that reports errors
  */
-record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Expression> conjuncts) {
-    static final RowPipeline EMPTY = new RowPipeline(List.of(), List.of(), List.of());
+public record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Expression> conjuncts) {
+    public static final RowPipeline EMPTY = new RowPipeline(List.of(), List.of(), List.of());
 
     /** A pipeline divided into what must precede a keyed operator and what may follow it. */
-    record Split(RowPipeline before, RowPipeline after) {}
+    public record Split(RowPipeline before, RowPipeline after) {}
 
-    RowPipeline {
+    public RowPipeline {
         conjuncts = Digest.sortCanonically(conjuncts);
     }
 
     /** Returns true if the values of {@code known} determine the value of {@code expression}. */
-    static boolean isDetermined(Expression expression, Collection<Expression> known) {
+    public static boolean isDetermined(Expression expression, Collection<Expression> known) {
         return expression instanceof Literal
                 || known.contains(expression)
                 || (expression instanceof Call call
                         && call.arguments().stream().allMatch(argument -> isDetermined(argument, known)));
     }
 
-    static List<ColumnReference> listColumns(LookupJoin join) {
+    public static List<ColumnReference> listColumns(LookupJoin join) {
         return IntStream.range(0, join.columnNames().size())
                 .mapToObj(i -> new ColumnReference(
                         join.columnNames().get(i), join.table().columns().get(i).type()))
@@ -84,7 +84,7 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
     }
 
     /** Returns the operators, with each conjunct before every join that it does not need. */
-    List<PhysicalOperator> listOperators() {
+    public List<PhysicalOperator> listOperators() {
         List<PhysicalOperator> reversed = new ArrayList<>();
         List<Expression> remaining = new ArrayList<>(conjuncts);
         for (LookupJoin join : joins.reversed()) {
@@ -100,13 +100,13 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
     }
 
     /** Returns true if {@code expressions} can be evaluated on the input of this pipeline, without errors. */
-    boolean canEvaluateOnInput(List<Expression> expressions) {
+    public boolean canEvaluateOnInput(List<Expression> expressions) {
         return expressions.stream().noneMatch(Expressions::canFail)
                 && listOperators().stream()
                         .noneMatch(operator -> operator instanceof LookupJoin join && readsJoin(expressions, join));
     }
 
-    List<LookupJoin> findJoinsReadBy(List<Expression> expressions) {
+    public List<LookupJoin> findJoinsReadBy(List<Expression> expressions) {
         return joins.stream().filter(join -> readsJoin(expressions, join)).toList();
     }
 
@@ -138,7 +138,7 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
      *
      * @param arguments the other expressions that the pane evaluates
      */
-    Split splitAtPane(List<Expression> keys, List<Expression> arguments) {
+    public Split splitAtPane(List<Expression> keys, List<Expression> arguments) {
         List<Expression> known = new ArrayList<>(keys);
         List<LookupJoin> deferred = new ArrayList<>();
         for (LookupJoin join : joins) {
@@ -155,7 +155,7 @@ record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, List<Ex
     }
 
     /** Rewrites the joins and conjuncts. */
-    RowPipeline substituteExpressions(Map<Expression, Expression> replacements) {
+    public RowPipeline substituteExpressions(Map<Expression, Expression> replacements) {
         List<LookupJoin> rewritten = joins.stream()
                 .map(join -> new LookupJoin(
                         join.table(),

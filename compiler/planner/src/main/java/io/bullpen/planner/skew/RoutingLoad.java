@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.skew;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.Hashing;

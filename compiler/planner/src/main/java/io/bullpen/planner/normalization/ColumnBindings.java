@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;
@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The condition that {@code operand} equals one of {@code values}, which are non-null literals of its exact type. */
-record ValueList(Expression operand, List<Expression> values) {
+public record ValueList(Expression operand, List<Expression> values) {
     /** Recognizes IN and equality. */
-    static Optional<ValueList> matchPredicate(Expression predicate) {
+    public static Optional<ValueList> matchPredicate(Expression predicate) {
         if (!(predicate instanceof Call call)
                 || (call.function() != ScalarFunction.IN && call.function() != ScalarFunction.EQUAL)) {
             return Optional.empty();
@@ -24,7 +24,7 @@ record ValueList(Expression operand, List<Expression> values) {
         return list.values.stream().allMatch(list::isOperandValue) ? Optional.of(list) : Optional.empty();
     }
 
-    Expression toPredicate() {
+    public Expression toPredicate() {
         return new Call(
                 ScalarFunction.IN,
                 Stream.concat(Stream.of(operand), values.stream()).toList(),

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param routing null if a row may be in any task
  * @param order null if the rows may be in any order. An order makes the rows of each key adjacent, so it implies no order with other keys.
  */
-record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
-    static StreamProperties ofSource(StreamTable table) {
+public record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
+    public static StreamProperties ofSource(StreamTable table) {
         SourcePartitioning partitioning = table.partitioning();
         if (partitioning == null) {
             return new StreamProperties(null, null);
@@ -41,12 +41,12 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
     }
 
     /** Returns the routing if it already brings rows with equal {@code keys} to one task. */
-    Optional<Routing> findGrouping(Collection<Expression> keys) {
+    public Optional<Routing> findGrouping(Collection<Expression> keys) {
         return Optional.ofNullable(routing).filter(provided -> keys.containsAll(provided.keys()));
     }
 
     /** Returns the exchange that establishes what these properties lack, if they lack anything. */
-    Optional<Exchange> findMismatch(Routing requiredRouting, @Nullable MergeOrder requiredOrder) {
+    public Optional<Exchange> findMismatch(Routing requiredRouting, @Nullable MergeOrder requiredOrder) {
         if (!requiredRouting.equals(routing)) {
             return Optional.of(new Exchange(requiredRouting, requiredOrder));
         }
@@ -55,14 +55,14 @@ record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
                 : Optional.of(new Exchange(null, requiredOrder));
     }
 
-    StreamProperties deriveAfterExchange(Exchange exchange) {
+    public StreamProperties deriveAfterExchange(Exchange exchange) {
         if (exchange.slicing() != null) {
             return new StreamProperties(null, exchange.order());
         }
         return new StreamProperties(exchange.routing() == null ? routing : exchange.routing(), exchange.order());
     }
 
-    StreamProperties deriveAfterAggregation(GroupKeys keys) {
+    public StreamProperties deriveAfterAggregation(GroupKeys keys) {
         return new StreamProperties(
                 findGrouping(keys.listExpressions()).map(keys::translateRouting).orElse(null), null);
     }

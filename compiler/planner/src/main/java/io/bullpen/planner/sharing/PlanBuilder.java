@@ -1,5 +1,8 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -27,7 +30,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Merges the segments of all queries into one plan. */
-final class PlanBuilder {
+public final class PlanBuilder {
     /** Adds the segments that create exchanges and fine panes before those that can reuse them. */
     private static final Comparator<Segment> PROVIDERS_FIRST = Comparator.comparingInt(PlanBuilder::getFlexibility)
             .thenComparingInt(segment -> segment.input().pipeline().joins().size())
@@ -50,7 +53,7 @@ final class PlanBuilder {
         this.hasOneStream = hasOneStream;
     }
 
-    static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
+    public static PhysicalPlan buildPlan(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {
         PlanBuilder builder = new PlanBuilder(tables.size() == 1
                 && queries.stream().allMatch(query -> query.plan().getStreams().size() == 1));
         tables.forEach(builder::addScan);

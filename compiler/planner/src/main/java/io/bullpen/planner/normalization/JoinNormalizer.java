@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;

@@ -1,5 +1,6 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;

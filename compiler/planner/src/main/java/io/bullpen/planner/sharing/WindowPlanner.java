@@ -1,5 +1,11 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.QueryNormalizer;
+import io.bullpen.planner.normalization.RowPipeline;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;

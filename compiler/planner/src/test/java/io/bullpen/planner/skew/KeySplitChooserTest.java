@@ -1,5 +1,7 @@
-package io.bullpen.planner;
+package io.bullpen.planner.skew;
 
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.TestCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.plan.physical.KeySplit;

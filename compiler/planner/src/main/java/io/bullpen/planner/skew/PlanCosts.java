@@ -1,5 +1,7 @@
-package io.bullpen.planner;
+package io.bullpen.planner.skew;
 
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.KeySplit;

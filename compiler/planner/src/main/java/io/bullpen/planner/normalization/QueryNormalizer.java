@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.functions.aggregate.AggregateDefinition;
@@ -51,7 +51,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites one query into canonical {@link Segment}s, in which equal work has equal names in every query. */
-final class QueryNormalizer {
+public final class QueryNormalizer {
     private final StandingQuery query;
     private final StreamTable table;
     private final ColumnPruner pruner;
@@ -90,7 +90,7 @@ final class QueryNormalizer {
     }
 
     /** Returns the segments from the scan to the output. */
-    static List<Segment> normalizeQuery(StandingQuery query) {
+    public static List<Segment> normalizeQuery(StandingQuery query) {
         QueryNormalizer normalizer = normalizeNode(query, query.plan().root(), new ColumnPruner());
         normalizer.addResult();
         return normalizer.pruner.pruneSegments(normalizer.segments);
@@ -105,7 +105,7 @@ final class QueryNormalizer {
         return normalizer;
     }
 
-    static List<Expression> listArguments(List<AggregateCall> calls) {
+    public static List<Expression> listArguments(List<AggregateCall> calls) {
         return calls.stream().flatMap(call -> call.listArguments().stream()).toList();
     }
 

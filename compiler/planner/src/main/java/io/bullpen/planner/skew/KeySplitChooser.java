@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.skew;
 
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.planner.cost.RecentRows;

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
@@ -25,13 +25,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives names from meaning. Checkpoints identify state by these names, so the encoding is a stored format. */
-final class Digest {
+public final class Digest {
     private static final int NAME_BYTES = 12;
 
     private Digest() {}
 
     /** Returns {@code label}, a dollar sign and a digest of {@code parts}. */
-    static String createName(String label, Object... parts) {
+    public static String createName(String label, Object... parts) {
         return label + "$" + HexFormat.of().formatHex(computeDigest(parts), 0, NAME_BYTES);
     }
 
@@ -107,7 +107,7 @@ final class Digest {
             when routing.keyGroupOffset() != 0 ->
                 writeParts(target, "hash", routing.keys(), routing.keyGroupCount(), routing.keyGroupOffset());
             case Routing.ByHash routing
-            when SlicePlanner.isNarrow(routing) -> writeParts(target, "hash", routing.keys(), routing.keyGroupCount());
+            when routing.isNarrow() -> writeParts(target, "hash", routing.keys(), routing.keyGroupCount());
             case Routing.ByHash routing -> writeParts(target, "hash", routing.keys());
             case Routing.BySourcePartition routing -> writeParts(target, "source", routing.key());
             case Routing.ToSingle routing -> writeParts(target, "single", routing.keyGroup());

@@ -1,5 +1,6 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Segment;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The cache is direct-mapped by ID and strategy, because hashing a query traverses its whole plan, whereas comparing
  * two queries stops at their identical plans. A collision replaces the entry.
  */
-final class SegmentCache {
+public final class SegmentCache {
     private static final int QUERY_CAPACITY = 4096;
     private static final Map<Strategy, AtomicReferenceArray<@Nullable SoftReference<Entry>>> SLOTS_BY_STRATEGY =
             Arrays.stream(Strategy.values())
@@ -30,7 +30,7 @@ final class SegmentCache {
     private SegmentCache() {}
 
     /** Returns the result of {@link QueryNormalizer#normalizeQuery}. */
-    static List<Segment> getSegments(StandingQuery query) {
+    public static List<Segment> getSegments(StandingQuery query) {
         var slots = Objects.requireNonNull(SLOTS_BY_STRATEGY.get(query.strategy()));
         int slotIndex = Math.floorMod(query.id(), QUERY_CAPACITY);
         SoftReference<Entry> reference = slots.get(slotIndex);

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** The keys of an aggregation: expressions over its input, and the output columns that hold them. */
-record GroupKeys(List<NamedExpression> keys) {
+public record GroupKeys(List<NamedExpression> keys) {
     /** Names {@code expressions} uniquely within {@code scope}. A key that is a column keeps its name. */
     static GroupKeys of(List<Expression> expressions, String scope) {
         return new GroupKeys(expressions.stream()
@@ -20,21 +20,21 @@ record GroupKeys(List<NamedExpression> keys) {
                 .toList());
     }
 
-    List<Expression> listExpressions() {
+    public List<Expression> listExpressions() {
         return keys.stream().map(NamedExpression::expression).toList();
     }
 
-    List<Expression> listColumns() {
+    public List<Expression> listColumns() {
         return keys.stream().<Expression>map(NamedExpression::toReference).toList();
     }
 
     /** Returns the substitution that rewrites a function of the keys for the output of the aggregation. */
-    Map<Expression, Expression> mapToColumns() {
+    public Map<Expression, Expression> mapToColumns() {
         return keys.stream().collect(Collectors.toMap(NamedExpression::expression, NamedExpression::toReference));
     }
 
     /** Returns these keys as computed from the output of an aggregation by {@code inputKeys}. */
-    GroupKeys computeFrom(GroupKeys inputKeys) {
+    public GroupKeys computeFrom(GroupKeys inputKeys) {
         Map<Expression, Expression> columns = inputKeys.mapToColumns();
         return new GroupKeys(keys.stream()
                 .map(key -> new NamedExpression(key.name(), Expressions.substitute(key.expression(), columns)))
@@ -42,7 +42,7 @@ record GroupKeys(List<NamedExpression> keys) {
     }
 
     /** Rewrites a routing by some of these keys for the output of the aggregation. */
-    Routing translateRouting(Routing routing) {
+    public Routing translateRouting(Routing routing) {
         return routing.withKeys(Expressions.substituteAll(routing.keys(), mapToColumns()));
     }
 }

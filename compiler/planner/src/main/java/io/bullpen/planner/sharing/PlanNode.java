@@ -1,5 +1,9 @@
-package io.bullpen.planner;
+package io.bullpen.planner.sharing;
 
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.RowPipeline;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;

@@ -1,4 +1,4 @@
-package io.bullpen.planner;
+package io.bullpen.planner.normalization;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
