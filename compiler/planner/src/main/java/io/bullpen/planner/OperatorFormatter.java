@@ -1,7 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.GroupKeys;
-import io.bullpen.planner.normalization.Segment;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -25,6 +23,8 @@ import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.SegmentCache;
-import io.bullpen.planner.sharing.SlicePlanner;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -10,6 +7,9 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
+import io.bullpen.planner.sharing.SlicePlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -1,8 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.GroupKeys;
-import io.bullpen.planner.normalization.QueryNormalizer;
-import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -15,6 +12,9 @@ import io.bullpen.plan.physical.TopRows;
 import io.bullpen.planner.cost.RowEstimate;
 import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.QueryNormalizer;
+import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

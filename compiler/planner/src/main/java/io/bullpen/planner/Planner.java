@@ -1,6 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.sharing.PlanBuilder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -13,6 +12,7 @@ import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.sharing.PlanBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

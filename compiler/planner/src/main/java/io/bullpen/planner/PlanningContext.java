@@ -1,12 +1,12 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.sharing.PlanBuilder;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.sharing.PlanBuilder;
 import java.util.List;
 import java.util.stream.Stream;
 

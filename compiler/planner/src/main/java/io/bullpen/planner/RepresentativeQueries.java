@@ -1,10 +1,10 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.SegmentCache;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.sharing.DemandPushdown;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -8,6 +7,7 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Placement;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.planner.sharing.DemandPushdown;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

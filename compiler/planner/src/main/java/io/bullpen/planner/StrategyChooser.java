@@ -1,8 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.SegmentCache;
-import io.bullpen.planner.sharing.SlicePlanner;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -14,6 +11,9 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.KeyDistribution;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
+import io.bullpen.planner.sharing.SlicePlanner;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,11 +1,11 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.SegmentCache;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

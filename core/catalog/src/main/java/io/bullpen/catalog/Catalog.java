@@ -3,9 +3,6 @@ package io.bullpen.catalog;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
-import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.plan.table.StreamTable;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -69,15 +66,14 @@ public record Catalog(
         plans = Collections.unmodifiableSortedMap(plans);
     }
 
-
     /** Returns the catalog after one transaction. */
-public Catalog apply(List<CatalogChange> changes) {
-CatalogBuilder next = new CatalogBuilder(this);
-changes.forEach(next::applyChange);
-return next.buildCatalog();
-}
+    public Catalog apply(List<CatalogChange> changes) {
+        CatalogBuilder next = new CatalogBuilder(this);
+        changes.forEach(next::applyChange);
+        return next.buildCatalog();
+    }
 
-public Optional<UserEntry> findUser(String name) {
+    public Optional<UserEntry> findUser(String name) {
         return Optional.ofNullable(users.get(name));
     }
 

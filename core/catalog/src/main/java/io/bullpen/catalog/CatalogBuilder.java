@@ -1,122 +1,122 @@
 package io.bullpen.catalog;
 
-import java.util.TreeMap;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.plan.table.StreamTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import io.bullpen.plan.table.StreamTable;
-import io.bullpen.plan.table.Definition;
+
 /** Applies the changes of one transaction to a copy of the {@code previous} catalog. */
 final class CatalogBuilder {
-private final Catalog previous;
-private final SortedMap<String, UserEntry> users;
-private final SortedMap<String, StreamEntry> streams;
-private final SortedMap<String, ReferenceEntry> references;
-private final SortedMap<String, Definition> definitions;
-private final SortedMap<Integer, QueryEntry> queries;
-private final SortedMap<Integer, DataflowEntry> dataflows;
-private final SortedMap<Integer, PlanEntry> plans;
-private final List<SourceGap> gaps;
-private final List<QueryFailure> failures;
-private int nextId;
-private @Nullable LeaderEntry leader;
-private List<HistoryEntry> history;
+    private final Catalog previous;
+    private final SortedMap<String, UserEntry> users;
+    private final SortedMap<String, StreamEntry> streams;
+    private final SortedMap<String, ReferenceEntry> references;
+    private final SortedMap<String, Definition> definitions;
+    private final SortedMap<Integer, QueryEntry> queries;
+    private final SortedMap<Integer, DataflowEntry> dataflows;
+    private final SortedMap<Integer, PlanEntry> plans;
+    private final List<SourceGap> gaps;
+    private final List<QueryFailure> failures;
+    private int nextId;
+    private @Nullable LeaderEntry leader;
+    private List<HistoryEntry> history;
 
-CatalogBuilder(Catalog previous) {
-this.previous = previous;
-nextId = previous.nextId();
-leader = previous.leader();
-users = new TreeMap<>(previous.users());
-streams = new TreeMap<>(previous.streams());
-references = new TreeMap<>(previous.references());
-definitions = new TreeMap<>(previous.definitions());
-queries = new TreeMap<>(previous.queries());
-dataflows = new TreeMap<>(previous.dataflows());
-plans = new TreeMap<>(previous.plans());
-gaps = new ArrayList<>(previous.gaps());
-failures = new ArrayList<>(previous.failures());
-history = previous.history();
-}
+    CatalogBuilder(Catalog previous) {
+        this.previous = previous;
+        nextId = previous.nextId();
+        leader = previous.leader();
+        users = new TreeMap<>(previous.users());
+        streams = new TreeMap<>(previous.streams());
+        references = new TreeMap<>(previous.references());
+        definitions = new TreeMap<>(previous.definitions());
+        queries = new TreeMap<>(previous.queries());
+        dataflows = new TreeMap<>(previous.dataflows());
+        plans = new TreeMap<>(previous.plans());
+        gaps = new ArrayList<>(previous.gaps());
+        failures = new ArrayList<>(previous.failures());
+        history = previous.history();
+    }
 
-void applyChange(CatalogChange change) {
-switch (change) {
-                case LeaderEntry entry -> leader = entry;
-                case UserEntry entry -> users.put(entry.name(), entry);
-                case CatalogChange.RemoveUser(String name) -> users.remove(name);
-                case StreamEntry entry -> streams.put(entry.table().name(), entry);
-                case ReferenceEntry entry -> references.put(entry.table().name(), entry);
-                case CatalogChange.PutDefinition(Definition definition) ->
-                    definitions.put(definition.name(), definition);
-                case CatalogChange.RemoveDefinition(String name) -> definitions.remove(name);
-                case QueryEntry entry -> {
-                    queries.put(entry.query().id(), entry);
-                    nextId = Math.max(nextId, entry.query().id() + 1);
+    void applyChange(CatalogChange change) {
+        switch (change) {
+            case LeaderEntry entry -> leader = entry;
+            case UserEntry entry -> users.put(entry.name(), entry);
+            case CatalogChange.RemoveUser(String name) -> users.remove(name);
+            case StreamEntry entry -> streams.put(entry.table().name(), entry);
+            case ReferenceEntry entry -> references.put(entry.table().name(), entry);
+            case CatalogChange.PutDefinition(Definition definition) -> definitions.put(definition.name(), definition);
+            case CatalogChange.RemoveDefinition(String name) -> definitions.remove(name);
+            case QueryEntry entry -> {
+                queries.put(entry.query().id(), entry);
+                nextId = Math.max(nextId, entry.query().id() + 1);
+            }
+            case DataflowEntry entry -> {
+                if (dataflows.put(entry.id(), entry) == null) {
+                    dataflows.replaceAll((_, owner) -> SideOutputOwnership.addReader(owner, entry));
                 }
-                case DataflowEntry entry -> {
-                    if (dataflows.put(entry.id(), entry) == null) {
-                        dataflows.replaceAll((_, owner) -> SideOutputOwnership.addReader(owner, entry));
-                    }
-                    nextId = Math.max(nextId, entry.id() + 1);
-                }
-                case SourceGap gap -> gaps.add(gap);
-                case QueryFailure failure -> failures.add(failure);
-                case HistoryEntry entry -> history = entry.appendTo(history);
-                case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
-                case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
-                    streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
-                case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
-                    streams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
-                case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
-                    streams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
-                case CatalogChange.AddColumns(StreamTable table, SchemaHistory.ColumnAddition addition) -> {
+                nextId = Math.max(nextId, entry.id() + 1);
+            }
+            case SourceGap gap -> gaps.add(gap);
+            case QueryFailure failure -> failures.add(failure);
+            case HistoryEntry entry -> history = entry.appendTo(history);
+            case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
+            case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
+            case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
+            case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
+            case CatalogChange.AddColumns(StreamTable table, SchemaHistory.ColumnAddition addition) -> {
+                streams.computeIfPresent(
+                        table.name(),
+                        (_, entry) -> entry.withTable(table).withSchemaHistory(SchemaHistory.ofAddition(addition)));
+                queries.replaceAll((_, entry) -> entry.withQuery(
+                        entry.query().withPlan(entry.query().plan().replaceStream(table))));
+            }
+            case CatalogChange.SetTiming(String table, StreamTiming timing) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
+            case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
+                references.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
+            case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
+            case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
+                dataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, previous));
+            case CatalogChange.CompleteMerge(int primaryId, Merge merge, RowCounts rowCounts) -> {
+                DataflowEntry source = Objects.requireNonNull(dataflows.remove(merge.sourceId()));
+                plans.remove(source.id());
+                dataflows.computeIfPresent(
+                        primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
+                for (DataflowInput input : source.listInputs()) {
                     streams.computeIfPresent(
-                            table.name(),
-                            (_, entry) -> entry.withTable(table).withSchemaHistory(SchemaHistory.ofAddition(addition)));
-                    queries.replaceAll((_, entry) -> entry.withQuery(
-                            entry.query().withPlan(entry.query().plan().replaceStream(table))));
+                            input.table(),
+                            (_, entry) -> entry.withSideOutputs(input.selectValues(source.sideOutputRanges())));
                 }
-                case CatalogChange.SetTiming(String table, StreamTiming timing) ->
-                    streams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
-                case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
-                    references.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
-                case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
-                    streams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
-                case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
-                    dataflows.computeIfPresent(id, (_, entry) -> part.applyTo(entry, previous));
-                case CatalogChange.CompleteMerge(int primaryId, Merge merge, RowCounts rowCounts) -> {
-                    DataflowEntry source = Objects.requireNonNull(dataflows.remove(merge.sourceId()));
-plans.remove(source.id());
-                    dataflows.computeIfPresent(
-                            primaryId, (_, primary) -> primary.withMerge(merge).withAddedRows(rowCounts));
-                    for (DataflowInput input : source.listInputs()) {
-                        streams.computeIfPresent(
-                                input.table(),
-                                (_, entry) -> entry.withSideOutputs(input.selectValues(source.sideOutputRanges())));
-                    }
-                    queries.replaceAll((_, query) -> query.dataflowId() == source.id()
-                            ? query.withDataflow(primaryId, previous.listStartPoints(query))
-                            : query);
-                }
-                case CatalogChange.RemoveTable(String table) -> {
-                    streams.remove(table);
-                    references.remove(table);
-                    gaps.removeIf(gap -> gap.table().equals(table));
-                }
-                case CatalogChange.TakeSnapshot _ -> {}
-                case CatalogChange.RemoveQuery(int id) -> queries.remove(id);
-                case CatalogChange.RemoveDataflow(int id) -> {
-                    dataflows.remove(id);
-                    plans.remove(id);
-                    queries.values().removeIf(query -> query.dataflowId() == id);
-                }
+                queries.replaceAll((_, query) -> query.dataflowId() == source.id()
+                        ? query.withDataflow(primaryId, previous.listStartPoints(query))
+                        : query);
+            }
+            case CatalogChange.RemoveTable(String table) -> {
+                streams.remove(table);
+                references.remove(table);
+                gaps.removeIf(gap -> gap.table().equals(table));
+            }
+            case CatalogChange.TakeSnapshot _ -> {}
+            case CatalogChange.RemoveQuery(int id) -> queries.remove(id);
+            case CatalogChange.RemoveDataflow(int id) -> {
+                dataflows.remove(id);
+                plans.remove(id);
+                queries.values().removeIf(query -> query.dataflowId() == id);
             }
         }
-        
-Catalog buildCatalog() {
-failures.removeIf(failure ->
+    }
+
+    Catalog buildCatalog() {
+        failures.removeIf(failure ->
                 queries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
         return new Catalog(
                 previous.version() + 1,

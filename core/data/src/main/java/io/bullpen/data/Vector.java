@@ -63,13 +63,13 @@ public final class Vector {
     }
 
     public SqlType getType() {
-return type;
-}
+        return type;
+    }
 
-/** Returns the memory of the words and marks at the current capacity, without the dictionary. */
-public long getArrayBytes() {
-return getWords().length * (1L + (isWide() ? 2L : 1L) * Long.BYTES);
-}
+    /** Returns the memory of the words and marks at the current capacity, without the dictionary. */
+    public long getArrayBytes() {
+        return getWords().length * (1L + (isWide() ? 2L : 1L) * Long.BYTES);
+    }
 
     /** Discards all rows and makes room for {@code capacity} rows. Keeps the dictionary. */
     public void reset(int capacity) {

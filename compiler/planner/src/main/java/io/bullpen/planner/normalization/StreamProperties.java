@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param routing null if a row may be in any task
  * @param order null if the rows may be in any order. An order makes the rows of each key adjacent, so it implies no order with other keys.
  */
-public record StreamProperties(@Nullable Routing routing, @Nullable MergeOrder order) {
+public record StreamProperties(
+        @Nullable Routing routing, @Nullable MergeOrder order) {
     public static StreamProperties ofSource(StreamTable table) {
         SourcePartitioning partitioning = table.partitioning();
         if (partitioning == null) {

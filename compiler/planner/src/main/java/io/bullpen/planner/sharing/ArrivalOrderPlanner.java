@@ -1,12 +1,12 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
 import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.planner.normalization.GroupKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,5 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.Digest;
-import io.bullpen.planner.normalization.GroupKeys;
-import io.bullpen.planner.normalization.RowPipeline;
-import io.bullpen.planner.normalization.ValueList;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -13,6 +9,10 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.TopRows;
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.RowPipeline;
+import io.bullpen.planner.normalization.ValueList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,5 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.SegmentCache;
-import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -20,6 +17,9 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.SegmentCache;
+import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,15 +1,15 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.Digest;
-import io.bullpen.planner.normalization.RowPipeline;
-import io.bullpen.planner.normalization.Segment;
-import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.RowPipeline;
+import io.bullpen.planner.normalization.Segment;
+import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

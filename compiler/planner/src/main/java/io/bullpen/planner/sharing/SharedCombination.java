@@ -1,8 +1,8 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.Segment;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.planner.normalization.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.planner.normalization.GroupKeys;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,6 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.planner.normalization.Digest;
-import io.bullpen.planner.normalization.GroupKeys;
-import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.data.Column;
-import io.bullpen.data.KeyGroups;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -17,6 +13,9 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.normalization.Digest;
+import io.bullpen.planner.normalization.GroupKeys;
+import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -221,7 +220,6 @@ public final class SlicePlanner {
                         .findFirst()
                         .orElse(null);
     }
-
 
     private boolean benefitsFromSplit(PhysicalNode node) {
         return reachesOperator(

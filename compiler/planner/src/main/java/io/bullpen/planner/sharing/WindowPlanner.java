@@ -1,15 +1,15 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.planner.normalization.Digest;
 import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.planner.normalization.QueryNormalizer;
 import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.planner.normalization.Segment;
 import io.bullpen.planner.normalization.StreamProperties;
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Routing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

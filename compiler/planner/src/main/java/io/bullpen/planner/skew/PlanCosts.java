@@ -1,7 +1,5 @@
 package io.bullpen.planner.skew;
 
-import io.bullpen.planner.PlanningContext;
-import io.bullpen.planner.normalization.StreamProperties;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.KeySplit;
@@ -11,8 +9,10 @@ import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

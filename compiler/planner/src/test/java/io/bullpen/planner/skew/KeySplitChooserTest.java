@@ -1,12 +1,12 @@
 package io.bullpen.planner.skew;
 
-import io.bullpen.planner.PlanningContext;
-import io.bullpen.planner.TestCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.PlanningContext;
+import io.bullpen.planner.TestCatalog;
 import io.bullpen.planner.cost.RecentRows;
 import io.bullpen.planner.cost.StreamStatistics;
 import java.io.IOException;

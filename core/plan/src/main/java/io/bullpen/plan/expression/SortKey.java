@@ -11,8 +11,8 @@ public record SortKey(
         return new SortKey(newExpression, descending, nullsFirst);
     }
 
-/** Returns the order of group keys: ascending, with NULL first. */
-public static SortKey ofAscending(Expression expression) {
-return new SortKey(expression, /* descending= */ false, /* nullsFirst= */ true);
-}
+    /** Returns the order of group keys: ascending, with NULL first. */
+    public static SortKey ofAscending(Expression expression) {
+        return new SortKey(expression, /* descending= */ false, /* nullsFirst= */ true);
+    }
 }

@@ -8,10 +8,10 @@ import java.util.List;
 
 /** A function from a row to a key group, and so to a task. */
 public sealed interface Routing {
-/** Returns true for a hash routing that uses only some of the key groups. */
-default boolean isNarrow() {
-return this instanceof ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT;
-}
+    /** Returns true for a hash routing that uses only some of the key groups. */
+    default boolean isNarrow() {
+        return this instanceof ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT;
+    }
 
     /** Returns the expressions on which the key group depends. */
     List<Expression> keys();

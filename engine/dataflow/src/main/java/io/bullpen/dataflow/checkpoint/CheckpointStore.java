@@ -9,10 +9,14 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.StoredState;
-import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
@@ -36,7 +40,12 @@ public final class CheckpointStore {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
-    private final TaskContext context;
+    private final TaskAssignment task;
+    private final TaskSettings settings;
+    private final LogService log;
+    private final Namespace namespace;
+    private final Scope scope;
+    private final PageStore pages;
     private final LogWriter writer;
     private final String topic;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
@@ -46,10 +55,27 @@ public final class CheckpointStore {
 
     private record QueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints) {}
 
-    public CheckpointStore(TaskContext context, LogWriter writer) {
-        this.context = context;
+    public CheckpointStore(
+            TaskAssignment task,
+            TaskSettings settings,
+            LogService log,
+            Namespace namespace,
+            Scope scope,
+            PageStore pages,
+            LogWriter writer) {
+        this.task = task;
+        this.settings = settings;
+        this.log = log;
+        this.namespace = namespace;
+        this.scope = scope;
+        this.pages = pages;
         this.writer = writer;
-        topic = context.host().getNamespace().getCheckpointTopic(context.id().dataflowId());
+        topic = namespace.getCheckpointTopic(task.id().dataflowId());
+    }
+
+    /** Returns the number of consecutive state files that must suffice to restore a task. */
+    public int getChainLength() {
+        return settings.chainLength();
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
@@ -68,19 +94,18 @@ public final class CheckpointStore {
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
     public CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, PageList contents) {
         if (!queryStates.isEmpty()) {
-            return commitQueryState(queryStates.remove())
-                    .thenComposeAsync(_ -> writeFile(step, contents), context.scope());
+            return commitQueryState(queryStates.remove()).thenComposeAsync(_ -> writeFile(step, contents), scope);
         }
         return commitFile(topic, Long.toString(step), contents)
                 .thenApplyAsync(
                         file -> {
                             chain.addLast(file);
-                            if (chain.size() > context.getSettings().chainLength()) {
+                            if (chain.size() > settings.chainLength()) {
                                 chain.removeFirst();
                             }
                             return List.copyOf(chain);
                         },
-                        context.scope());
+                        scope);
     }
 
     /** Stores a list of state files, after this task's own state file is durable. */
@@ -94,59 +119,51 @@ public final class CheckpointStore {
         if (writerCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
-        String sourceTopic = context.host().getNamespace().getCheckpointTopic(dataflowId);
-        int firstKeyGroup = KeyGroups.getFirst(context.id().index(), context.getTaskCount());
-        int lastKeyGroup = KeyGroups.getFirst(context.id().index() + 1, context.getTaskCount()) - 1;
+        String sourceTopic = namespace.getCheckpointTopic(dataflowId);
+        int firstKeyGroup = KeyGroups.getFirst(task.id().index(), task.getTaskCount());
+        int lastKeyGroup = KeyGroups.getFirst(task.id().index() + 1, task.getTaskCount()) - 1;
         List<StoredState> taskStates = new CopyOnWriteArrayList<>();
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
-                .mapToObj(task -> CheckpointReader.readTaskState(
-                        context.host().getLog(),
-                        context.scope(),
-                        context.pages(),
-                        sourceTopic,
-                        checkpoint,
-                        task,
-                        taskStates))
+                .mapToObj(task ->
+                        CheckpointReader.readTaskState(log, scope, pages, sourceTopic, checkpoint, task, taskStates))
                 .toList());
     }
 
     CompletableFuture<?> commitCheckpoint(Checkpoint checkpoint) {
         PositionLog.Progress progress =
-                new PositionLog.CheckpointProgress(context.id().generation(), checkpoint);
-        return writer.commit(List.of(PositionLog.encodeProgress(
-                context.host().getNamespace(), context.id().dataflowId(), progress)));
+                new PositionLog.CheckpointProgress(task.id().generation(), checkpoint);
+        return writer.commit(
+                List.of(PositionLog.encodeProgress(namespace, task.id().dataflowId(), progress)));
     }
 
     /** Deletes what precedes the files of a committed checkpoint. After a failure, the next checkpoint does it. */
     void deleteFilesBefore(Map<Integer, Long> firstOffsets) {
-        firstOffsets.forEach((partition, offset) -> context.scope()
-                .whenDone(
-                        context.host().getLog().deleteRecords(new LogPartition(topic, partition), offset),
-                        _ -> {},
-                        failure ->
-                                LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
+        firstOffsets.forEach((partition, offset) -> scope.whenDone(
+                log.deleteRecords(new LogPartition(topic, partition), offset),
+                _ -> {},
+                failure -> LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
     }
 
     private CompletableFuture<?> commitQueryState(QueryState state) {
-        Namespace namespace = context.host().getNamespace();
+
         return commitFile(namespace.getCheckpointTopic(state.queryId()), "saved", state.contents())
                 .thenComposeAsync(
                         file -> {
                             var part = new PositionLog.SavedPart(
-                                    context.id().generation(),
-                                    context.id().index(),
-                                    context.getTaskCount(),
+                                    task.id().generation(),
+                                    task.id().index(),
+                                    task.getTaskCount(),
                                     file,
                                     state.replayPoints());
                             return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
                         },
-                        context.scope());
+                        scope);
     }
 
     private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {
-        String name = context.id().generation() + "." + context.id().index() + "." + suffix;
-        LogPartition partition = new LogPartition(fileTopic, context.id().index() % PARTITION_COUNT);
+        String name = task.id().generation() + "." + task.id().index() + "." + suffix;
+        LogPartition partition = new LogPartition(fileTopic, task.id().index() % PARTITION_COUNT);
 
         long byteCount = contents.getLength();
         return commitFrom(0, partition, name, contents)
@@ -156,7 +173,7 @@ public final class CheckpointStore {
     /** A transaction copies its bytes twice, so a large file takes several. A page is released once it is written. */
     private CompletableFuture<OffsetRange> commitFrom(
             long offset, LogPartition partition, String name, PageList contents) {
-        long endOffset = Math.min(offset + context.getSettings().maxStepBytes(), contents.getLength());
+        long endOffset = Math.min(offset + settings.maxStepBytes(), contents.getLength());
         List<RecordChunk> chunks = new ArrayList<>();
         for (long start = offset; start < endOffset; start += CHUNK_BYTES) {
             ByteSlice bytes = contents.readBytes(start, (int) Math.min(CHUNK_BYTES, endOffset - start));
@@ -170,6 +187,6 @@ public final class CheckpointStore {
                 : head.thenComposeAsync(
                         first -> commitFrom(endOffset, partition, name, contents)
                                 .thenApply(rest -> new OffsetRange(first.start(), rest.end())),
-                        context.scope());
+                        scope);
     }
 }

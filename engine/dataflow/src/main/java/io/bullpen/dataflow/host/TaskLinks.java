@@ -34,6 +34,10 @@ public final class TaskLinks {
         return id.index();
     }
 
+    public int getTaskCount() {
+        return generation.tasks().size();
+    }
+
     public boolean isSequencerTask() {
         return id.index() == SEQUENCER_TASK;
     }

@@ -35,6 +35,11 @@ public record TaskSettings(
 
     public static final int DEFAULT_CHAIN_LENGTH = 6;
 
+    /** The product of steps per second and the side of the grid, to which a task's message rate is proportional. */
+    private static final int MAX_GRID_STEP_RATE = 42;
+
+    private static final int MAX_FETCH_INTERVAL_MILLIS = 40;
+
     /** Returns the defaults for a task that may use {@code heapBytes} in all. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
         return forHeap(heapBytes, heapBytes / 2, spillDirectory);
@@ -59,6 +64,17 @@ public record TaskSettings(
     /** Returns the part of {@code maxMemoryBytes} that state may keep for good. */
     public long getMaxResidentBytes() {
         return maxMemoryBytes / 5 * 4;
+    }
+
+    /** Returns the least time between steps. It divides a second evenly, because each whole second starts a step. */
+    public int computeStepIntervalMillis(int taskCount) {
+        int stepsPerSecond = (int) Math.ceil(MAX_GRID_STEP_RATE / Math.sqrt(taskCount));
+        return Math.max(stepIntervalMillis, Math.ceilDiv(1000, stepsPerSecond));
+    }
+
+    /** Returns the time between fetches at the end of the log. The oldest fetch of any reader delays every result. */
+    public int computeFetchIntervalMillis(int taskCount) {
+        return Math.min(computeStepIntervalMillis(taskCount) / 4, MAX_FETCH_INTERVAL_MILLIS);
     }
 
     public TaskSettings withIntervals(

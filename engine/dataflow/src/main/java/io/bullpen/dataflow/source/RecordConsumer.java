@@ -4,20 +4,24 @@ import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.statistics.RowSampler;
-import io.bullpen.statistics.SampleReport;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes fetched records, applies them to their partition's watermark, and divides them between the buffer and the side outputs. */
 final class RecordConsumer {
     private static final int BUFFER_CHECK_BYTES = 1 << 18;
 
-    private final TaskContext context;
+    /** The rows below this position are already in the restored state. */
+    private final Position restored;
+
+    private final Scheduler clock;
+    private final TaskCounters counters;
     private final StreamEntry stream;
     private final RecordClassifier classifier;
     private final RowBuffer buffer;
@@ -29,29 +33,23 @@ final class RecordConsumer {
     private long undecidedOffset;
 
     RecordConsumer(
-            TaskContext context,
+            Position restored,
+            Scheduler clock,
+            TaskCounters counters,
             StreamEntry stream,
             RecordClassifier classifier,
             RowBuffer buffer,
-            SideOutputs sideOutputs) {
-        this.context = context;
+            SideOutputs sideOutputs,
+            RowSampler sampler) {
+        this.restored = restored;
+        this.clock = clock;
+        this.counters = counters;
         this.stream = stream;
         this.classifier = classifier;
         this.buffer = buffer;
         this.sideOutputs = sideOutputs;
         sequences = SequenceLayout.of(stream.table());
-        sampler = new RowSampler(
-                stream.table(),
-                context.id().index(),
-                context.getTaskCount(),
-                Math.min(context.getTaskCount(), stream.partitionCount()));
-        context.scope()
-                .schedulePeriodically(
-                        SampleReport.INTERVAL_MILLIS,
-                        () -> sampler.takeReport()
-                                .ifPresent(report -> context.host()
-                                        .reportSample(
-                                                context.id(), stream.table().name(), report)));
+        this.sampler = sampler;
     }
 
     /** Returns the consumed part of {@code fetched}, which ends after about {@code maxBytes} or at a record that awaits the catalog. */
@@ -62,7 +60,7 @@ final class RecordConsumer {
         maxFetchedTimeNanos = Long.MIN_VALUE;
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
-        partition.getWatermark().setClock(context.scope().getEpochNanos());
+        partition.getWatermark().setClock(clock.getEpochNanos());
         for (long offset = partition.getPoint().offset(); ; offset = record.getOffset() + 1) {
             if (!record.advanceTo(
                     sharedDecoding == null ? offset : acceptSharedRuns(sharedDecoding, partition, offset))) {
@@ -95,7 +93,7 @@ final class RecordConsumer {
     /** Classifies {@code count} records from the cursor's current one on, and leaves the cursor at the last of them, or at the first that is undecided. */
     private RecordCounts consumeDecodedRecords(
             SourcePartition partition, RecordCursor record, Vector[] columns, int firstRow, int count) {
-        Position restored = context.getCheckpoint().position();
+
         PartitionWatermark watermark = partition.getWatermark();
         int acceptedCount = acceptOrdinaryRecords(partition, record, columns, firstRow, count - 1);
         int lateCount = 0;
@@ -160,7 +158,7 @@ final class RecordConsumer {
             run.copyRows(firstRow, copiedCount, columns, buffer.getFirstDecodedRow());
             int count = acceptPunctualRows(partition, offset, columns, copiedCount, run.meanValueBytes());
             addCounts(partition, new RecordCounts(count, 0, 0));
-            context.addToMetric(TaskMetric.SHARED_RECORDS, count);
+            counters.addAmount(TaskMetric.SHARED_RECORDS, count);
             offset += count;
             run = count == copiedCount ? sharedDecoding.findRun(offset) : null;
         }
@@ -170,7 +168,7 @@ final class RecordConsumer {
     /** Accepts the buffer's next decoded rows, which are of ordinary records, until a special rule applies to one. */
     private int acceptPunctualRows(
             SourcePartition partition, long firstOffset, Vector[] columns, int maxCount, int meanValueBytes) {
-        if (partition.getWatermarkNanos() <= context.getCheckpoint().position().timeNanos()) {
+        if (partition.getWatermarkNanos() <= restored.timeNanos()) {
             return 0;
         }
         int firstRow = buffer.getFirstDecodedRow();
@@ -189,7 +187,7 @@ final class RecordConsumer {
 
     private void addCounts(SourcePartition partition, RecordCounts counts) {
         partition.addCounts(counts);
-        context.addToMetric(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
+        counters.addAmount(TaskMetric.ACCEPTED_RECORDS, counts.accepted());
     }
 
     private void acceptArrayRows(Vector[] columns, int firstRow, long firstSequence, int recordBytes) {
@@ -197,7 +195,7 @@ final class RecordConsumer {
         int rowCount = classifier.getRowCount();
         for (int index = 0; index < rowCount; index++) {
             long timeNanos = times[firstRow + index];
-            if (!context.getCheckpoint().position().isAbove(timeNanos, firstSequence + index)) {
+            if (!restored.isAbove(timeNanos, firstSequence + index)) {
                 acceptRow(columns, firstRow + index, timeNanos, firstSequence + index, recordBytes / rowCount);
             }
         }

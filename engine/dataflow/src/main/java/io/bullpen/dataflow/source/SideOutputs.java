@@ -4,12 +4,14 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Json;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.log.LogPartition;
@@ -23,18 +25,28 @@ import org.jspecify.annotations.Nullable;
 final class SideOutputs {
     private static final Json JSON = new Json();
 
-    private final TaskContext context;
+    private final TaskAssignment task;
+    private final Namespace namespace;
+    private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
     private final TaskSink sink;
     private DataflowEntry dataflow;
 
-    SideOutputs(TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink) {
-        this.context = context;
+    SideOutputs(
+            TaskAssignment task,
+            Namespace namespace,
+            TaskCounters counters,
+            DataflowInput input,
+            StreamEntry stream,
+            TaskSink sink) {
+        this.task = task;
+        this.namespace = namespace;
+        this.counters = counters;
         this.input = input;
         this.stream = stream;
         this.sink = sink;
-        dataflow = context.dataflow();
+        dataflow = task.dataflow();
     }
 
     /** Offsets change their owner only while the readers are held, and only if no reader of either owner has passed them. */
@@ -43,14 +55,14 @@ final class SideOutputs {
     }
 
     void addLate(SourcePartition partition, RecordCursor record, long timeNanos) {
-        context.addToMetric(TaskMetric.LATE_RECORDS, 1);
-        LogPartition target = context.host().getNamespace().getLatePartition(input.table());
+        counters.addAmount(TaskMetric.LATE_RECORDS, 1);
+        LogPartition target = namespace.getLatePartition(input.table());
         addRecord(target, partition, record, "late", SideRecord.formatLateDetail(formatTime(timeNanos)));
     }
 
     void addRejected(SourcePartition partition, RecordCursor record, RecordClassifier.Kind kind, String detail) {
-        context.addToMetric(TaskMetric.REJECTED_RECORDS, 1);
-        LogPartition target = context.host().getNamespace().getRejectedPartition(input.table());
+        counters.addAmount(TaskMetric.REJECTED_RECORDS, 1);
+        LogPartition target = namespace.getRejectedPartition(input.table());
         addRecord(target, partition, record, kind.toReason(), detail);
     }
 
@@ -80,7 +92,7 @@ final class SideOutputs {
                 && stream.committedSideOutputs().getOrDefault(partition, List.of()).stream()
                         .noneMatch(committed -> committed.contains(offset))
                 && offset
-                        >= context.generation()
+                        >= task.getGeneration()
                                 .recovery()
                                 .sideOutputOffsets()
                                 .getOrDefault(input.toPartitionId(partition), 0L);

@@ -8,11 +8,15 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.protocol.MissingData;
+import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.sink.TaskSink;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -20,6 +24,8 @@ import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.statistics.RowSampler;
+import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a task's partitions of one stream as its steps need them, and passes the records to a {@link RecordConsumer}. */
-final class SourceReader {
+public final class SourceReader {
     private static final int FETCH_WAIT_MILLIS = 50;
 
     /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
@@ -44,7 +50,11 @@ final class SourceReader {
     /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
     private static final int HEAVY_BACKLOG_DIVISOR = 16;
 
-    private final TaskContext context;
+    private final TaskAssignment task;
+    private final TaskHost host;
+    private final Scope scope;
+    private final MemoryAccount.Reservation reservation;
+    private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
     private final TaskSink sink;
@@ -71,33 +81,48 @@ final class SourceReader {
     /** The partition of the current fetch whose decoding is shared. */
     private @Nullable SourcePartition heavyPartition;
 
-    SourceReader(
-            TaskContext context, DataflowInput input, StreamEntry stream, TaskSink sink, Runnable progressListener) {
-        this.context = context;
+    public SourceReader(
+            TaskAssignment task,
+            TaskHost host,
+            Scope scope,
+            MemoryAccount.Reservation reservation,
+            TaskCounters counters,
+            DataflowInput input,
+            StreamEntry stream,
+            TaskSink sink,
+            Runnable progressListener) {
+        this.task = task;
+        this.host = host;
+        this.scope = scope;
+        this.reservation = reservation;
+        this.counters = counters;
         this.input = input;
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
-        sharedDecoding = new SharedDecoding(stream, context.getSettings().maxFetchBytes());
-        sideOutputs = new SideOutputs(context, input, stream, sink);
-        inheritPositions(context.generation().recovery());
+        sharedDecoding = new SharedDecoding(stream, host.getSettings().maxFetchBytes());
+        sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
+        inheritPositions(task.getGeneration().recovery());
         buffer = new RowBuffer(
-                stream.table(),
-                context.getSettings(),
-                context.dataflow().listTables().size());
-        context.scope().addCloseAction(buffer::close);
-        catchUpBackoff = new QuotaBackoff(context.host().getLog());
-        context.scope().schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
-        consumer = new RecordConsumer(context, stream, classifier, buffer, sideOutputs);
-        List<SourcePoint> replayPoints =
-                input.selectPoints(context.getCheckpoint().replayPoints());
+                stream.table(), host.getSettings(), task.dataflow().listTables().size());
+        scope.addCloseAction(buffer::close);
+        catchUpBackoff = new QuotaBackoff(host.getLog());
+        scope.schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
+        consumer = new RecordConsumer(
+                task.getCheckpoint().position(),
+                scope,
+                counters,
+                stream,
+                classifier,
+                buffer,
+                sideOutputs,
+                startSampler());
+        List<SourcePoint> replayPoints = input.selectPoints(task.getCheckpoint().replayPoints());
         for (int index = 0; index < stream.partitionCount(); index++) {
-            if (stream.getReaderTask(index, context.getTaskCount())
-                    == context.id().index()) {
+            if (stream.getReaderTask(index, task.getTaskCount()) == task.id().index()) {
                 SourcePoint start = SourcePoint.selectPoint(replayPoints, index);
-                partitions.add(new SourcePartition(
-                        stream.table(), start, context.scope().getElapsedMillis()));
+                partitions.add(new SourcePartition(stream.table(), start, scope.getElapsedMillis()));
             }
         }
     }
@@ -155,13 +180,13 @@ final class SourceReader {
     }
 
     long getFetchWaitMillis() {
-        return fetching && heldFetch == null ? context.scope().getElapsedMillis() - fetchStartMillis : 0;
+        return fetching && heldFetch == null ? scope.getElapsedMillis() - fetchStartMillis : 0;
     }
 
     List<TaskStatus.PartitionStatus> sampleStatus() {
 
         return partitions.stream()
-                .map(partition -> partition.sampleStatus(context.scope()))
+                .map(partition -> partition.sampleStatus(scope))
                 .toList();
     }
 
@@ -178,7 +203,7 @@ final class SourceReader {
             return;
         }
         fetching = true;
-        fetchStartMillis = context.scope().getElapsedMillis();
+        fetchStartMillis = scope.getElapsedMillis();
         if (unconfirmedPositions != null) {
             confirmPositions(unconfirmedPositions);
             unconfirmedPositions = null;
@@ -191,28 +216,27 @@ final class SourceReader {
                         partition.getReadPosition(),
                         Math.max(
                                 1,
-                                context.getSettings().maxFetchBytes()
+                                host.getSettings().maxFetchBytes()
                                         / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
                 .toList();
 
         CompletableFuture<List<FetchedRecords>> fetch = getReader().fetch(requests, FETCH_WAIT_MILLIS);
-        context.scope()
-                .whenDone(
-                        heavyPartition == null
-                                ? fetch
-                                : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
-                        results -> onFetched(selected, results),
-                        this::onFetchFailure);
+        scope.whenDone(
+                heavyPartition == null
+                        ? fetch
+                        : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
+                results -> onFetched(selected, results),
+                this::onFetchFailure);
     }
 
     /** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
     private @Nullable SourcePartition findHeavyPartition(List<SourcePartition> selected) {
-        if (!context.dataflow().primary() || stream.table().hasArrays()) {
+        if (!task.dataflow().primary() || stream.table().hasArrays()) {
             return null;
         }
         long minBacklog = Math.max(
                 partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2,
-                context.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
+                host.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
         return selected.stream()
                 .filter(partition -> partition.getBacklog() > minBacklog)
                 .findFirst()
@@ -225,22 +249,29 @@ final class SourceReader {
         SchemaHistory history = classifier.getHistory();
         return fetch.thenApply(results -> {
             if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) {
-                context.host().runInOtherTasks(context.id(), sharedDecoding::decodeBatches);
+                host.runInOtherTasks(task.id(), sharedDecoding::decodeBatches);
             }
             return results;
         });
     }
 
+    private RowSampler startSampler() {
+        int readerCount = Math.min(task.getTaskCount(), stream.partitionCount());
+        RowSampler sampler = new RowSampler(stream.table(), task.id().index(), task.getTaskCount(), readerCount);
+        scope.schedulePeriodically(
+                SampleReport.INTERVAL_MILLIS,
+                () -> sampler.takeReport().ifPresent(report -> host.reportSample(task.id(), input.table(), report)));
+        return sampler;
+    }
+
     private long findHorizonNanos() {
-        long horizonNanos =
-                buffer.findHorizonNanos(2 * context.pages().getReservation().getAvailableFraction());
-        return context.host().getLog().isFetchQuotaExceeded()
-                        && !context.dataflow().isSideOutputPass()
+        long horizonNanos = buffer.findHorizonNanos(2 * reservation.getAvailableFraction());
+        return host.getLog().isFetchQuotaExceeded() && !task.dataflow().isSideOutputPass()
                 ? Math.min(
                         horizonNanos,
                         Math.max(
                                         buffer.getAnnouncedNanos(),
-                                        context.getCheckpoint().position().timeNanos())
+                                        task.getCheckpoint().position().timeNanos())
                                 + MAX_THROTTLED_LEAD_NANOS)
                 : horizonNanos;
     }
@@ -254,19 +285,18 @@ final class SourceReader {
                 .map(partition -> createFetch(
                         partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
                 .toList();
-        context.scope().whenDone(getReader().fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+        scope.whenDone(getReader().fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
     }
 
     /** A task without partitions opens no reader. */
     private LogReader getReader() {
         if (reader == null) {
             reader = new FallbackReader(
-                    context.host().getLog(),
-                    new ArchiveTopic(context.host()
-                            .getNamespace()
-                            .getArchiveTopic(context.dataflow().getArchiveId())),
+                    host.getLog(),
+                    new ArchiveTopic(
+                            host.getNamespace().getArchiveTopic(task.dataflow().getArchiveId())),
                     input);
-            context.scope().addCloseAction(reader::close);
+            scope.addCloseAction(reader::close);
         }
         return reader;
     }
@@ -286,7 +316,7 @@ final class SourceReader {
     }
 
     private void onFetchFailure(Throwable failure) {
-        context.scope().fail(MissingData.translateFailure("source records", failure));
+        scope.fail(MissingData.translateFailure("source records", failure));
     }
 
     private void onFetched(List<SourcePartition> selected, List<FetchedRecords> results) {
@@ -294,10 +324,10 @@ final class SourceReader {
             heldFetch = () -> onFetched(selected, results);
             return;
         }
-        long startMillis = context.scope().getElapsedMillis();
-        long fetchBytes = context.getSettings().maxFetchBytes();
+        long startMillis = scope.getElapsedMillis();
+        long fetchBytes = host.getSettings().maxFetchBytes();
         long maxBytes = Math.clamp(
-                context.pages().getReservation().getFreeBytes() / 2,
+                reservation.getFreeBytes() / 2,
                 MIN_DECOMPRESSION_RATIO * fetchBytes,
                 MAX_DECOMPRESSION_RATIO * fetchBytes);
         boolean behind = false;
@@ -315,16 +345,15 @@ final class SourceReader {
         }
         sharedDecoding.finishFetch();
         buffer.spillIfFull();
-        context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
+        counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
         sink.flush();
         progressListener.run();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        long nextFetchMillis = behind ? fetchStartMillis : fetchStartMillis + context.getFetchIntervalMillis();
-        long pauseMillis = behind && !context.dataflow().primary() ? catchUpBackoff.computePauseMillis() : 0;
-        context.scope()
-                .schedule(
-                        Math.max(pauseMillis, nextFetchMillis - context.scope().getElapsedMillis()),
-                        this::resumeFetching);
+        long nextFetchMillis = behind
+                ? fetchStartMillis
+                : fetchStartMillis + host.getSettings().computeFetchIntervalMillis(task.getTaskCount());
+        long pauseMillis = behind && !task.dataflow().primary() ? catchUpBackoff.computePauseMillis() : 0;
+        scope.schedule(Math.max(pauseMillis, nextFetchMillis - scope.getElapsedMillis()), this::resumeFetching);
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {

@@ -5,9 +5,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.runtime.Step;
 import java.util.List;
 
@@ -19,11 +17,8 @@ public final class SourceReaders {
     private final List<SourceReader> readers;
     private final List<RowBuffer> buffers;
 
-    public SourceReaders(TaskContext context, Catalog catalog, TaskSink sink, Runnable progressListener) {
-        readers = context.dataflow().listInputs().stream()
-                .map(input ->
-                        new SourceReader(context, input, catalog.getStream(input.table()), sink, progressListener))
-                .toList();
+    public SourceReaders(List<SourceReader> readers) {
+        this.readers = readers;
         buffers = readers.stream().map(SourceReader::getBuffer).toList();
     }
 

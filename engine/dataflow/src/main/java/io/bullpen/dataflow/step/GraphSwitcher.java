@@ -13,8 +13,10 @@ import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.host.PlanCache;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
@@ -31,10 +33,12 @@ import org.jspecify.annotations.Nullable;
  * Holds a task's graph, and replaces it after a plan change. The plan for an event time can change until a non-empty
  * step from that time is announced, so the graph is built only then. Empty steps run on the previous graph.
  */
-final class GraphSwitcher {
-    private final TaskContext context;
+public final class GraphSwitcher {
+    private final TaskAssignment task;
+    private final PlanCache planCache;
+    private final Scope scope;
+    private final PageStore pages;
     private final CheckpointStore store;
-    private final Runnable loadListener;
 
     /** Each restores state files that have been read into the next graph. */
     private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
@@ -50,10 +54,13 @@ final class GraphSwitcher {
         LOADED
     }
 
-    GraphSwitcher(TaskContext context, CheckpointStore store, Runnable loadListener) {
-        this.context = context;
+    public GraphSwitcher(
+            TaskAssignment task, PlanCache planCache, Scope scope, PageStore pages, CheckpointStore store) {
+        this.task = task;
+        this.planCache = planCache;
+        this.scope = scope;
+        this.pages = pages;
         this.store = store;
-        this.loadListener = loadListener;
     }
 
     void addState(List<StoredState> filesByTask) {
@@ -73,13 +80,13 @@ final class GraphSwitcher {
     }
 
     /**
-     * Builds the graph for the step from {@code start}, or returns false and calls the listener when it can.
+     * Builds the graph for the step from {@code start}, or returns false and calls {@code loadListener} when it can.
      *
      * @param replayPoints this task's share of the replay points at {@code start}
      */
-    boolean trySwitchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
+    boolean trySwitchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints, Runnable loadListener) {
         if (phase == Phase.OUTDATED) {
-            loadState(catalog, start);
+            loadState(catalog, start, loadListener);
         }
         if (phase == Phase.LOADED) {
             switchGraph(catalog, start, replayPoints);
@@ -88,24 +95,24 @@ final class GraphSwitcher {
         return isCurrent();
     }
 
-    private void loadState(Catalog catalog, Position start) {
+    private void loadState(Catalog catalog, Position start, Runnable loadListener) {
         List<CompletableFuture<Void>> reads = new ArrayList<>();
-        for (Merge merge : catalog.listMerges(context.id().dataflowId())) {
+        for (Merge merge : catalog.listMerges(task.id().dataflowId())) {
             if (Position.atTime(merge.timeNanos()).equals(start)) {
                 reads.add(store.readOverlappingFiles(merge.sourceId(), Objects.requireNonNull(merge.checkpoint()))
-                        .thenAcceptAsync(this::addState, context.scope()));
+                        .thenAcceptAsync(this::addState, scope));
             }
         }
         for (QueryEntry entry : listQueriesWithState(catalog, start)) {
             SavedState source = entry.transfer().source();
             if (source != null && source.checkpoint().position().equals(start)) {
                 reads.add(store.readOverlappingFiles(source.queryId(), source.checkpoint())
-                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), files), context.scope()));
+                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), files), scope));
             }
         }
         phase = reads.isEmpty() ? Phase.LOADED : Phase.LOADING;
         if (phase == Phase.LOADING) {
-            context.scope().whenDone(Futures.collectAll(reads), _ -> {
+            scope.whenDone(Futures.collectAll(reads), _ -> {
                 phase = Phase.LOADED;
                 loadListener.run();
             });
@@ -134,7 +141,7 @@ final class GraphSwitcher {
                 .toList();
         if (!suspendedIds.isEmpty()) {
             suspendedIds.forEach(id -> store.addQueryState(id, start, complete.writeQueryState(id), replayPoints));
-            replaceGraph(catalog, catalog.listRunningQueries(context.id().dataflowId(), timeNanos), timeNanos);
+            replaceGraph(catalog, catalog.listRunningQueries(task.id().dataflowId(), timeNanos), timeNanos);
         }
     }
 
@@ -152,19 +159,18 @@ final class GraphSwitcher {
 
     private List<QueryEntry> listQueriesWithState(Catalog catalog, Position start) {
         long timeNanos = start.timeNanos();
-        return catalog.listAssignedQueries(context.id().dataflowId(), timeNanos).stream()
+        return catalog.listAssignedQueries(task.id().dataflowId(), timeNanos).stream()
                 .filter(entry -> entry.runsAt(timeNanos)
                         || (entry.isSavedAt(timeNanos) && start.equals(Position.atTime(timeNanos))))
                 .toList();
     }
 
     private TaskGraph replaceGraph(Catalog catalog, List<StandingQuery> queries, long timeNanos) {
-        PlanCache cache = context.host().getPlanCache();
-        PhysicalPlan plan = cache.getPlan(catalog, context.dataflow(), queries, timeNanos);
-        Map<String, ReferenceRows> referenceRows = cache.getReferenceRows(catalog, queries, timeNanos);
+
+        PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, timeNanos);
+        Map<String, ReferenceRows> referenceRows = planCache.getReferenceRows(catalog, queries, timeNanos);
         graph = graph == null
-                ? OperatorGraph.create(
-                        plan, referenceRows, context.id().index(), context.getTaskCount(), context.pages())
+                ? OperatorGraph.create(plan, referenceRows, task.id().index(), task.getTaskCount(), pages)
                 : graph.switchPlan(plan, referenceRows);
         return graph;
     }

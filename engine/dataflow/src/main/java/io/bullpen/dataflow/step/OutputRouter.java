@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
-final class OutputRouter {
+public final class OutputRouter {
     private final int taskIndex;
     private final Generation generation;
     private final long maxStepBytes;
@@ -25,7 +25,7 @@ final class OutputRouter {
     /** The writer of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
-    OutputRouter(int taskIndex, Generation generation, long maxStepBytes) {
+    public OutputRouter(int taskIndex, Generation generation, long maxStepBytes) {
         this.taskIndex = taskIndex;
         this.generation = generation;
         this.maxStepBytes = maxStepBytes;

@@ -5,10 +5,12 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.environment.Scope;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -18,26 +20,28 @@ import java.util.TreeSet;
 public final class StepPublisher {
     private static final int INTERVAL_MILLIS = 200;
 
-    private final TaskContext context;
+    private final TaskAssignment task;
+    private final TaskHost host;
     private final CheckpointTimer checkpoints;
     private final NavigableSet<Position> stepEnds = new TreeSet<>();
     private List<Generation> standbys = List.of();
     private Position committed = Position.BEGINNING;
     private long catalogVersion;
 
-    public StepPublisher(TaskContext context, CheckpointTimer checkpoints) {
-        this.context = context;
+    public StepPublisher(TaskAssignment task, TaskHost host, CheckpointTimer checkpoints) {
+        this.task = task;
+        this.host = host;
         this.checkpoints = checkpoints;
     }
 
-    public void start() {
-        context.scope().schedulePeriodically(INTERVAL_MILLIS, this::publishSteps);
+    public void start(Scope scope) {
+        scope.schedulePeriodically(INTERVAL_MILLIS, this::publishSteps);
     }
 
     public void onCatalog(Catalog catalog) {
         DataflowEntry dataflow =
-                Objects.requireNonNull(catalog.dataflows().get(context.id().dataflowId()));
-        standbys = catalog.isActive(dataflow.id(), context.id().generation())
+                Objects.requireNonNull(catalog.dataflows().get(task.id().dataflowId()));
+        standbys = catalog.isActive(dataflow.id(), task.id().generation())
                 ? Objects.requireNonNull(dataflow.generation()).standbys()
                 : List.of();
     }
@@ -51,7 +55,7 @@ public final class StepPublisher {
     /** Takes the combined progress of all tasks. */
     public void onProgress(TaskMessage.Progress combined) {
         // A new dataflow is at its start time before it has read the side outputs below that time.
-        if (combined.committed().isAbove(context.getCheckpoint().position())) {
+        if (combined.committed().isAbove(task.getCheckpoint().position())) {
             committed = combined.committed();
             stepEnds.headSet(committed, true).clear();
         }
@@ -59,16 +63,12 @@ public final class StepPublisher {
 
     private void publishSteps() {
         for (Generation standby : standbys) {
-            context.host()
-                    .sendMessage(
-                            standby.tasks().get(TaskLinks.SEQUENCER_TASK).address(),
-                            new TaskId(context.id().dataflowId(), standby.number(), TaskLinks.SEQUENCER_TASK),
-                            TaskLinks.SEQUENCER_TASK,
-                            new TaskMessage.ActiveSteps(
-                                    catalogVersion,
-                                    committed,
-                                    checkpoints.getCompletePosition(),
-                                    List.copyOf(stepEnds)));
+            host.sendMessage(
+                    standby.tasks().get(TaskLinks.SEQUENCER_TASK).address(),
+                    new TaskId(task.id().dataflowId(), standby.number(), TaskLinks.SEQUENCER_TASK),
+                    TaskLinks.SEQUENCER_TASK,
+                    new TaskMessage.ActiveSteps(
+                            catalogVersion, committed, checkpoints.getCompletePosition(), List.copyOf(stepEnds)));
         }
     }
 }

@@ -1,16 +1,19 @@
 package io.bullpen.dataflow.step;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.sink.TaskSink;
@@ -33,7 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
-    private final TaskContext context;
+    private final TaskLinks links;
+    private final Scope scope;
+    private final PageStore pages;
+    private final TaskCounters counters;
     private final SourceReaders readers;
     private final TaskSink sink;
     private final CheckpointStore store;
@@ -42,12 +48,12 @@ public final class StepRunner {
     private final GraphSwitcher graphs;
     private final Shuffle shuffle;
     private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
-    private Catalog catalog;
+    private Catalog catalog = Catalog.EMPTY;
 
-    private Position announcedEnd;
+    private Position announcedEnd = Position.BEGINNING;
 
     /** This task's share of the replay points after {@code finishedStep}. */
-    private List<SourcePoint> finishedReplayPoints;
+    private List<SourcePoint> finishedReplayPoints = List.of();
 
     private long finishedStep;
     private long finishedStepBytes;
@@ -57,31 +63,33 @@ public final class StepRunner {
     private @Nullable PendingStep yieldedStep;
 
     public StepRunner(
-            TaskContext context,
-            Catalog catalog,
+            TaskLinks links,
+            Scope scope,
+            PageStore pages,
+            TaskCounters counters,
             SourceReaders readers,
+            GraphSwitcher graphs,
+            OutputRouter outputRouter,
             TaskSink sink,
             CheckpointStore store,
             Runnable progressListener) {
-        this.context = context;
-        this.catalog = catalog;
+        this.links = links;
+        this.scope = scope;
+        this.pages = pages;
+        this.counters = counters;
         this.readers = readers;
         this.sink = sink;
         this.store = store;
         this.progressListener = progressListener;
-        outputRouter = new OutputRouter(
-                context.id().index(),
-                context.generation(),
-                context.getSettings().maxStepBytes());
-        graphs = new GraphSwitcher(context, store, this::scheduleRun);
-
-        announcedEnd = context.getCheckpoint().position();
-        finishedReplayPoints =
-                context.links().isSequencerTask() ? context.getCheckpoint().replayPoints() : List.of();
-        shuffle = new Shuffle(context.links(), input -> context.scope().execute(() -> onStageInput(input)));
+        this.graphs = graphs;
+        this.outputRouter = outputRouter;
+        shuffle = new Shuffle(links, input -> scope.execute(() -> onStageInput(input)));
     }
 
-    public void restoreState(List<StoredState> filesByTask) {
+    /** Must precede the first step. */
+    public void restoreCheckpoint(Checkpoint checkpoint, List<StoredState> filesByTask) {
+        announcedEnd = checkpoint.position();
+        finishedReplayPoints = links.isSequencerTask() ? checkpoint.replayPoints() : List.of();
         graphs.addState(filesByTask);
     }
 
@@ -93,7 +101,7 @@ public final class StepRunner {
     public void onStepStart(TaskMessage.StepStart start) {
         pendingSteps.put(start.step(), new PendingStep(start, announcedEnd));
         announcedEnd = start.end();
-        context.metrics().merge(TaskMetric.MAX_PENDING_STEPS, (long) pendingSteps.size(), Math::max);
+        counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, pendingSteps.size());
         scheduleRun();
     }
 
@@ -121,7 +129,7 @@ public final class StepRunner {
     /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */
     private void onStageInput(TaskMessage.Bundle input) {
         PendingStep step = Objects.requireNonNull(pendingSteps.get(input.step()));
-        step.addRound(input, context.getTaskCount(), context.pages());
+        step.addRound(input, links.getTaskCount(), pages);
         if (input.continued()) {
             sendRound(step, input.stage(), input.round() + 1);
         } else {
@@ -140,11 +148,11 @@ public final class StepRunner {
             return;
         }
         runScheduled = true;
-        context.scope().execute(() -> {
+        scope.execute(() -> {
             runScheduled = false;
-            long startMillis = context.scope().getElapsedMillis();
+            long startMillis = scope.getElapsedMillis();
             if (tryRunStage()) {
-                context.addToMetric(TaskMetric.BUSY_MILLIS, context.scope().getElapsedMillis() - startMillis);
+                counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
                 scheduleRun();
             }
         });
@@ -162,7 +170,7 @@ public final class StepRunner {
             }
             int stage = step.getNextStage();
             if (stage < predecessorStage && step.hasAllInputs()) {
-                long startMillis = context.scope().getEpochMillis();
+                long startMillis = scope.getEpochMillis();
                 if (stage < getGraph().getStageCount()) {
                     runStage(step);
                 } else {
@@ -182,13 +190,13 @@ public final class StepRunner {
     private void logStage(PendingStep step, int stage, long startMillis) {
         LOGGER.debug(
                 "task={} step={} step_end={} checkpoint={} stage={} start={} end={}",
-                context.id().index(),
+                links.getTaskIndex(),
                 step.getAnnouncement().step(),
                 TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
                 step.getAnnouncement().checkpoint(),
                 stage,
                 startMillis,
-                context.scope().getEpochMillis());
+                scope.getEpochMillis());
     }
 
     private boolean tryPrepareGraph(PendingStep step) {
@@ -197,7 +205,7 @@ public final class StepRunner {
             return true;
         }
         return step.getAnnouncement().step() == finishedStep + 1
-                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints);
+                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints, this::scheduleRun);
     }
 
     private void runStage(PendingStep step) {
@@ -219,7 +227,7 @@ public final class StepRunner {
             return;
         }
         int stage = step.getNextStage();
-        context.addToMetric(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
+        counters.addAmount(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
         sendRound(step, stage, 0);
         if (step.getAnnouncement().checkpoint()) {
@@ -228,10 +236,9 @@ public final class StepRunner {
     }
 
     private PageList writeState(int stage) {
-        long startMillis = context.scope().getElapsedMillis();
-        PageList state = getGraph().writeState(stage, context.getSettings().chainLength());
-        context.metrics()
-                .merge(TaskMetric.MAX_SNAPSHOT_MILLIS, context.scope().getElapsedMillis() - startMillis, Math::max);
+        long startMillis = scope.getElapsedMillis();
+        PageList state = getGraph().writeState(stage, store.getChainLength());
+        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, scope.getElapsedMillis() - startMillis);
         return state;
     }
 
@@ -240,7 +247,7 @@ public final class StepRunner {
         finishedStepBytes = step.getByteCount();
         finishedReplayPoints = step.getReplayPoints();
         pendingSteps.remove(finishedStep);
-        context.addToMetric(TaskMetric.STEPS, 1);
+        counters.addAmount(TaskMetric.STEPS, 1);
         CompletableFuture<Void> outputCommitted =
                 sink.addStep(step.getInterval().end(), step.listChunks());
         if (step.getAnnouncement().checkpoint()) {
@@ -258,13 +265,12 @@ public final class StepRunner {
     }
 
     private void reportCheckpoint(PendingStep step, CompletableFuture<Void> outputCommitted) {
-        int collector = context.links().getGrid().getRowStart(context.id().index());
+        int collector = links.getGrid().getRowStart(links.getTaskIndex());
         List<SourcePoint> replayPoints = step.getReplayPoints();
-        Scope scope = context.scope();
         scope.whenDone(
                 store.writeFile(finishedStep, step.getState()),
-                files -> context.links().sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
-        scope.whenDone(outputCommitted, _ -> context.links().sendMessage(collector, new TaskMessage.OutputCommitted()));
+                files -> links.sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
+        scope.whenDone(outputCommitted, _ -> links.sendMessage(collector, new TaskMessage.OutputCommitted()));
     }
 
     private TaskGraph getGraph() {

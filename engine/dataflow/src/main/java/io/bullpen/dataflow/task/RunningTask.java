@@ -9,25 +9,33 @@ import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.StoredState;
-import io.bullpen.dataflow.host.TaskContext;
+import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
+import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.dataflow.sink.StandbySink;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.sink.TransactionalSink;
+import io.bullpen.dataflow.source.SourceReader;
 import io.bullpen.dataflow.source.SourceReaders;
+import io.bullpen.dataflow.step.GraphSwitcher;
+import io.bullpen.dataflow.step.OutputRouter;
 import io.bullpen.dataflow.step.ProgressReporter;
 import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.Sequencer;
 import io.bullpen.dataflow.step.StateMonitor;
 import io.bullpen.dataflow.step.StepPublisher;
 import io.bullpen.dataflow.step.StepRunner;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +46,12 @@ final class RunningTask {
     /** The output that a standby holds, in steps of the largest size. A writer has up to half of that uncommitted. */
     private static final int MAX_HELD_STEPS = 8;
 
-    private final TaskContext context;
+    private final TaskAssignment task;
+    private final TaskSettings settings;
+    private final TaskLinks links;
+    private final Scope scope;
+    private final PageStore pages;
+    private final TaskCounters counters = new TaskCounters();
     private final TransactionalSink sink;
     /** Precedes {@code sink} in a task that has started as a standby. */
     private final @Nullable StandbySink standbySink;
@@ -57,60 +70,76 @@ final class RunningTask {
     private int rowBudget;
     private long reservedRowBytes;
 
-    RunningTask(TaskContext context, Catalog catalog, LogWriter outputWriter, CheckpointStore store) {
-        this.context = context;
+    RunningTask(
+            TaskAssignment task,
+            TaskHost host,
+            Scope scope,
+            PageStore pages,
+            Catalog catalog,
+            LogWriter outputWriter,
+            CheckpointStore store) {
+        this.task = task;
+        this.scope = scope;
+        this.pages = pages;
         this.store = store;
-        Position start = context.getCheckpoint().position();
+        settings = host.getSettings();
+        links = new TaskLinks(task.id(), task.getGeneration(), host);
+        int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
+        Position start = task.getCheckpoint().position();
         sink = new TransactionalSink(
-                context.id(),
-                context.host().getNamespace(),
-                context.scope(),
+                task.id(),
+                host.getNamespace(),
+                scope,
                 outputWriter,
                 start,
-                2 * context.getSettings().maxStepBytes(),
-                new CommitSchedule(context.getSettings().latencyTargetMillis(), context.getStepIntervalMillis()),
+                2 * settings.maxStepBytes(),
+                new CommitSchedule(settings.latencyTargetMillis(), stepIntervalMillis),
                 this::onProgress);
-        standbySink = context.generation().active()
+        standbySink = task.getGeneration().active()
                 ? null
-                : new StandbySink(
-                        sink,
-                        context.scope(),
-                        start,
-                        MAX_HELD_STEPS * context.getSettings().maxStepBytes());
+                : new StandbySink(sink, scope, start, MAX_HELD_STEPS * settings.maxStepBytes());
         output = standbySink == null ? sink : standbySink;
-        readers = new SourceReaders(context, catalog, output, this::onProgress);
-        runner = new StepRunner(context, catalog, readers, output, store, this::onProgress);
-        CheckpointTimer timer = new CheckpointTimer(context.scope(), start);
-        checkpoints = new CheckpointCollector(context.links(), context.scope(), store, timer);
-        publisher = new StepPublisher(context, timer);
-        sequencer = context.links().isSequencerTask()
-                ? new Sequencer(
-                        context.scope(),
-                        context.dataflow(),
-                        context.getSettings(),
-                        context.getStepIntervalMillis(),
-                        timer,
-                        this::announceStep)
+        readers = new SourceReaders(task.dataflow().listInputs().stream()
+                .map(input -> new SourceReader(
+                        task,
+                        host,
+                        scope,
+                        pages.getReservation(),
+                        counters,
+                        input,
+                        catalog.getStream(input.table()),
+                        output,
+                        this::onProgress))
+                .toList());
+        var graphs = new GraphSwitcher(task, host.getPlanCache(), scope, pages, store);
+        var router = new OutputRouter(task.id().index(), task.getGeneration(), settings.maxStepBytes());
+        runner =
+                new StepRunner(links, scope, pages, counters, readers, graphs, router, output, store, this::onProgress);
+        CheckpointTimer timer = new CheckpointTimer(scope, start);
+        checkpoints = new CheckpointCollector(links, scope, store, timer);
+        publisher = new StepPublisher(task, host, timer);
+        sequencer = links.isSequencerTask()
+                ? new Sequencer(scope, task.dataflow(), settings, stepIntervalMillis, timer, this::announceStep)
                 : null;
         reporter = new ProgressReporter(
-                context.links(), context.scope(), context.getFetchIntervalMillis(), this::reportProgress);
-        stateMonitor = new StateMonitor(context.getSettings(), context.scope(), context.pages());
-        rowBudget = RowBudget.getInitialRows(context.getSettings());
+                links, scope, settings.computeFetchIntervalMillis(task.getTaskCount()), this::reportProgress);
+        stateMonitor = new StateMonitor(settings, scope, pages);
+        rowBudget = RowBudget.getInitialRows(settings);
     }
 
     void start(Catalog catalog, List<StoredState> stateFiles) {
-        runner.restoreState(stateFiles);
-        context.links().sendToChildren(new TaskMessage.ProgressRequest());
+        runner.restoreCheckpoint(task.getCheckpoint(), stateFiles);
+        links.sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
             sequencer.start();
-            publisher.start();
+            publisher.start(scope);
         }
         onCatalog(catalog);
     }
 
     void onCatalog(Catalog catalog) {
         sink.onCatalog(catalog);
-        TaskId id = context.id();
+        TaskId id = task.id();
         if (standbySink != null && standbySink.isHolding() && catalog.isActive(id.dataflowId(), id.generation())) {
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
             takeOver(standbySink, Objects.requireNonNull(dataflow.generation()).recovery());
@@ -131,9 +160,9 @@ final class RunningTask {
             return;
         }
         if (message instanceof TaskMessage.StepStart) {
-            context.links().sendToChildren(message);
+            links.sendToChildren(message);
         }
-        context.scope().execute(() -> onMessage(sender, message));
+        scope.execute(() -> onMessage(sender, message));
     }
 
     void onMessage(int sender, TaskMessage message) {
@@ -177,9 +206,9 @@ final class RunningTask {
 
     TaskStatus sampleStatus() {
         runner.measureState(stateMonitor);
-        Map<TaskMetric, Long> metrics = new EnumMap<>(context.metrics());
+        Map<TaskMetric, Long> metrics = counters.copyValues();
         metrics.putAll(sink.getMetrics());
-        metrics.putAll(context.links().getMetrics());
+        metrics.putAll(links.getMetrics());
         metrics.put(TaskMetric.FETCH_WAIT_MILLIS, readers.getFetchWaitMillis());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(TaskMetric.BUFFERED_BYTES, readers.getBufferedBytes());
@@ -188,11 +217,11 @@ final class RunningTask {
                 TaskMetric.UNCOMMITTED_BYTES,
                 sink.getUncommittedBytes() + (standbySink == null ? 0 : standbySink.getHeldBytes()));
         metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
-        metrics.put(TaskMetric.STATE_MEMORY_BYTES, context.getSettings().getMaxResidentBytes());
+        metrics.put(TaskMetric.STATE_MEMORY_BYTES, settings.getMaxResidentBytes());
         metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
-        metrics.put(TaskMetric.RESERVED_BYTES, context.pages().getReservation().getReservedBytes());
-        metrics.put(TaskMetric.PAGED_BYTES, context.pages().getDiskBytes());
-        TaskId id = context.id();
+        metrics.put(TaskMetric.RESERVED_BYTES, pages.getReservation().getReservedBytes());
+        metrics.put(TaskMetric.PAGED_BYTES, pages.getDiskBytes());
+        TaskId id = task.id();
         return new TaskStatus(
                 id.dataflowId(),
                 id.generation(),
@@ -209,7 +238,7 @@ final class RunningTask {
 
     private void followSteps(TaskMessage.ActiveSteps steps) {
         if (standbySink != null && standbySink.isHolding()) {
-            context.links().sendToChildren(steps);
+            links.sendToChildren(steps);
             standbySink.onCommitted(steps.committed());
             store.discardQueryStates(steps.checkpoint());
             if (sequencer != null) {
@@ -235,13 +264,13 @@ final class RunningTask {
     }
 
     private void announceStep(TaskMessage.StepStart start) {
-        context.links().announceMessage(start);
+        links.announceMessage(start);
         publisher.onStepStart(start);
     }
 
     private void reportProgress(TaskMessage.Progress combined) {
         if (sequencer == null) {
-            context.links().sendToParent(combined);
+            links.sendToParent(combined);
         } else {
             publisher.onProgress(combined);
             sequencer.onProgress(combined);
@@ -250,7 +279,7 @@ final class RunningTask {
 
     private void onProgress() {
         long bufferedBytes = readers.getBufferedBytes();
-        context.pages().getReservation().addBytes(bufferedBytes - reservedRowBytes);
+        pages.getReservation().addBytes(bufferedBytes - reservedRowBytes);
         reservedRowBytes = bufferedBytes;
         Position watermark = Position.atTime(readers.getWatermarkNanos());
         Position rowLimit = readers.findLimit(rowBudget);
@@ -262,11 +291,10 @@ final class RunningTask {
                 Position.min(watermark, rowLimit),
                 watermark.isAbove(rowLimit),
                 creditedStep,
-                (long) (runner.getFinishedStepBytes()
-                        / context.pages().getReservation().getAvailableFraction()),
+                (long) (runner.getFinishedStepBytes() / pages.getReservation().getAvailableFraction()),
                 readers.findFirstTimeNanos(),
                 getCommittedPosition());
-        reporter.onProgress(context.id().index(), progress);
+        reporter.onProgress(task.id().index(), progress);
         readers.tryFetch();
     }
 }

@@ -7,22 +7,18 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.StoredState;
-import io.bullpen.dataflow.host.TaskContext;
 import io.bullpen.dataflow.host.TaskHost;
-import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
-import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -35,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
     private static final int STATUS_INTERVAL_MILLIS = 200;
 
-    private final TaskContext context;
+    private final TaskAssignment assignment;
+    private final TaskHost host;
+    private final PageStore pages;
     private final Scope scope;
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
@@ -45,19 +43,10 @@ public final class Task {
 
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
         scope = new Scope(thread, failure -> host.reportFailure(id, failure));
-        Generation generation = Objects.requireNonNull(dataflow.generation());
-
-        PageStore pages = host.openPageStore();
+        assignment = new TaskAssignment(id, dataflow);
+        this.host = host;
+        pages = host.openPageStore();
         scope.addCloseAction(pages::close);
-        context = new TaskContext(
-                id,
-                dataflow,
-                generation,
-                new TaskLinks(id, generation, host),
-                host,
-                scope,
-                pages,
-                new EnumMap<>(TaskMetric.class));
     }
 
     /**
@@ -66,25 +55,28 @@ public final class Task {
      * the fence, and commit beside its successor. A standby does the same, so a takeover finds its writers open.
      */
     public void start(Catalog catalog) {
-        TaskId id = context.id();
-        Namespace namespace = context.host().getNamespace();
+        TaskId id = assignment.id();
+        Namespace namespace = host.getNamespace();
         CompletableFuture<LogWriter> outputWriter =
                 openWriter(namespace.getOutputWriterId(id.dataflowId(), id.generation(), id.index()));
         CompletableFuture<LogWriter> stateWriter =
                 openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), id.index()));
         scope.whenDone(
-                CompletableFuture.allOf(outputWriter, stateWriter)
-                        .thenCompose(_ -> context.host().readLatestCatalog()),
+                CompletableFuture.allOf(outputWriter, stateWriter).thenCompose(_ -> host.readLatestCatalog()),
                 latest -> {
                     if (!latest.hasCopy(id.dataflowId(), id.generation())) {
                         scope.close();
                         return;
                     }
-                    CheckpointStore store = new CheckpointStore(context, stateWriter.join());
+                    CheckpointStore store = new CheckpointStore(
+                            assignment, host.getSettings(), host.getLog(), namespace, scope, pages, stateWriter.join());
                     scope.whenDone(
-                            store.readOverlappingFiles(id.dataflowId(), context.getCheckpoint()),
-                            files ->
-                                    run(new RunningTask(context, catalog, outputWriter.join(), store), catalog, files));
+                            store.readOverlappingFiles(id.dataflowId(), assignment.getCheckpoint()),
+                            files -> run(
+                                    new RunningTask(
+                                            assignment, host, scope, pages, catalog, outputWriter.join(), store),
+                                    catalog,
+                                    files));
                 });
     }
 
@@ -136,7 +128,7 @@ public final class Task {
     }
 
     public Generation getGeneration() {
-        return context.generation();
+        return assignment.getGeneration();
     }
 
     /** Returns a recent status, or null while the task is starting. */
@@ -145,7 +137,7 @@ public final class Task {
     }
 
     private CompletableFuture<LogWriter> openWriter(String transactionalId) {
-        return scope.adoptResource(context.host().getLog().openWriter(transactionalId), LogWriter::close);
+        return scope.adoptResource(host.getLog().openWriter(transactionalId), LogWriter::close);
     }
 
     private void run(RunningTask task, Catalog catalog, List<StoredState> stateFiles) {

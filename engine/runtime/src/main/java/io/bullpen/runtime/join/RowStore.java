@@ -185,7 +185,8 @@ final class RowStore {
                 List.of(name),
                 () -> Arrays.stream(keyIds).forEach(keyId -> target.writeVarint(listRows(keyId, timeNanos))));
         for (ColumnReference column : columns) {
-            NamedSections.writeColumn(target, name + "." + column.name(), getVector(column), listedRows.elements(), listedRows.size());
+            NamedSections.writeColumn(
+                    target, name + "." + column.name(), getVector(column), listedRows.elements(), listedRows.size());
         }
     }
 
@@ -207,8 +208,8 @@ final class RowStore {
         Vector[] selected = createVectors();
         for (int index = 0; index < selected.length; index++) {
             ColumnReference column = columns.get(index);
-Vector written = sections.readColumn(name + "." + column.name(), column.type(), writtenCount);
-selected[index].gather(written, listedRows.elements(), listedRows.size());
+            Vector written = sections.readColumn(name + "." + column.name(), column.type(), writtenCount);
+            selected[index].gather(written, listedRows.elements(), listedRows.size());
         }
         appendRows(selected, rowKeyIds.elements(), rowKeyIds.size());
     }
@@ -222,8 +223,7 @@ selected[index].gather(written, listedRows.elements(), listedRows.size());
         long byteCount = indexCount * Integer.BYTES + (long) scratch.getWords().length * Long.BYTES;
         for (int index = 0; index < vectors.length; index++) {
             StringInterner interner = interners[index];
-            byteCount += vectors[index].getArrayBytes()
-                    + (interner == null ? 0 : interner.getRetainedBytes());
+            byteCount += vectors[index].getArrayBytes() + (interner == null ? 0 : interner.getRetainedBytes());
         }
         return byteCount;
     }

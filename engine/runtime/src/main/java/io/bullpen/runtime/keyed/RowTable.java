@@ -10,11 +10,9 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.NamedSections;
-import io.bullpen.runtime.state.VectorCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -157,7 +155,7 @@ final class RowTable {
         NamedSections sections = new NamedSections(source);
         for (int index = 0; index < vectors.length; index++) {
             Vector written = sections.readColumn(columns.get(index).name(), vectors[index].getType(), writtenCount);
-copyToLastRows(written, added.elements(), added.size(), index);
+            copyToLastRows(written, added.elements(), added.size(), index);
         }
         return new RestoredBlock(writtenCount, added.toIntArray(), sections);
     }

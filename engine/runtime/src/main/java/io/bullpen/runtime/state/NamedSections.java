@@ -1,15 +1,15 @@
 package io.bullpen.runtime.state;
 
-import io.bullpen.data.SqlType;
-import java.util.Collections;
-import java.util.List;
-import io.bullpen.data.Vector;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -44,22 +44,22 @@ public final class NamedSections {
     }
 
     /** Writes a section with the first {@code count} of {@code rows}, as by {@link VectorCodec}. */
-public static void writeColumn(ByteWriter target, String name, Vector column, int[] rows, int count) {
-writeSection(target, List.of(name), () -> VectorCodec.writeRows(target, column, rows, count));
-}
+    public static void writeColumn(ByteWriter target, String name, Vector column, int[] rows, int count) {
+        writeSection(target, List.of(name), () -> VectorCodec.writeRows(target, column, rows, count));
+    }
 
-/** Returns the {@code count} rows that {@link #writeColumn} wrote, or as many NULLs if there is no such section. */
-public Vector readColumn(String name, SqlType type, int count) {
-ByteSlice section = sections.get(name);
-if (section == null) {
-return Vector.of(type, Collections.nCopies(count, null));
-}
-Vector column = new Vector(type);
-VectorCodec.readRows(new ByteReader(section), column, count);
-return column;
-}
+    /** Returns the {@code count} rows that {@link #writeColumn} wrote, or as many NULLs if there is no such section. */
+    public Vector readColumn(String name, SqlType type, int count) {
+        ByteSlice section = sections.get(name);
+        if (section == null) {
+            return Vector.of(type, Collections.nCopies(count, null));
+        }
+        Vector column = new Vector(type);
+        VectorCodec.readRows(new ByteReader(section), column, count);
+        return column;
+    }
 
-/** Returns a reader of the section that has any of {@code names}. */
+    /** Returns a reader of the section that has any of {@code names}. */
     public Optional<ByteReader> findSection(Collection<String> names) {
         return names.stream()
                 .filter(sections::containsKey)

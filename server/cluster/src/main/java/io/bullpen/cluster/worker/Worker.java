@@ -9,13 +9,10 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.data.QueryException;
-import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.DiskAccount;
 import io.bullpen.dataflow.memory.MemoryAccount;
-import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -25,10 +22,8 @@ import io.bullpen.dataflow.task.Task;
 import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -368,44 +363,9 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void reportFailure(TaskId task, Throwable failure) {
-            boolean permanent = failure instanceof QueryException;
-            if (permanent
-                    || failure instanceof LogException
-                    || failure instanceof UncheckedIOException
-                    || failure instanceof MemoryExhaustedException) {
-                LOGGER.warn("Stopped {}: {}", task, failure.getMessage());
-            } else {
-                LOGGER.error("Stopped {}", task, failure);
-            }
-            boolean explained = permanent
-                    || failure instanceof LogException
-                    || failure instanceof OperatorException
-                    || failure instanceof MemoryExhaustedException;
-            var report = new NodeMessage.GenerationFailure(
-                    task.dataflowId(),
-                    task.generation(),
-                    explained ? String.valueOf(failure.getMessage()) : failure.toString(),
-                    permanent,
-                    List.of(),
-                    failure instanceof LogException logFailure ? logFailure.getTopic() : null,
-                    listCausingQueries(task, failure),
-                    failure instanceof MemoryExhaustedException || failure instanceof OutOfMemoryError);
+            Task failed = tasks.get(task);
+            var report = TaskFailures.describeFailure(task, failure, failed == null ? null : failed.getStatus());
             scope.execute(() -> recordFailure(task, report));
-        }
-
-        private List<Integer> listCausingQueries(TaskId id, Throwable failure) {
-            return switch (failure) {
-                case OperatorException operatorFailure -> operatorFailure.getQueryIds();
-                case MemoryExhaustedException exhaustion
-                when !exhaustion.getQueryIds().isEmpty() -> exhaustion.getQueryIds();
-                case MemoryExhaustedException _, OutOfMemoryError _ ->
-                    Optional.ofNullable(tasks.get(id))
-                            .map(Task::getStatus)
-                            .flatMap(status -> status.diagnostics().findLargestQuery())
-                            .stream()
-                            .toList();
-                default -> List.of();
-            };
         }
     }
 }
