@@ -133,3 +133,13 @@ CREATE QUERY uncancelled_bars AS
     AND c.trade_time BETWEEN t.trade_time AND t.trade_time + INTERVAL '0.7' SECOND WHERE c.trade_id IS NULL)
   SELECT venue, window_start, LAST_VALUE(price) FROM TUMBLE(TABLE kept, DESCRIPTOR(trade_time), INTERVAL '1' SECOND)
   GROUP BY venue, window_start, window_end;
+
+CREATE QUERY windows_before_asof AS
+  SELECT t.symbol, window_time, SUM(t.price - q.price) AS change
+  FROM HOP(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND, INTERVAL '2' SECOND) t
+  ASOF JOIN others q ON t.symbol = q.symbol AND t.trade_time >= q.trade_time
+  GROUP BY t.symbol, window_start, window_end, window_time;
+
+CREATE QUERY unbounded_pairs AS
+  SELECT t.trade_id, t.venue, q.price FROM trades t JOIN others q ON t.trade_id % 500 = q.trade_id % 300
+  WHERE t.side = 'B' AND 100 / q.quantity < 50;

@@ -234,7 +234,9 @@ final class OperatorFormatter {
                         range.asOf() ? "AsOfJoin" : "IntervalJoin " + (join.outer() ? "left" : "inner"),
                         formatExpressions(join.keys()),
                         range.lowerNanos() == JoinRange.UNBOUNDED ? "unbounded" : formatDuration(range.lowerNanos()),
-                        formatDuration(range.upperNanos()),
+                        range.upperNanos() == JoinRange.UNBOUNDED_FOLLOWING
+                                ? "unbounded"
+                                : formatDuration(range.upperNanos()),
                         join.condition() instanceof Literal ? "" : " condition=" + formatExpression(join.condition()));
     }
 

@@ -58,7 +58,9 @@ class QueryErrorTest {
             SELECT SUM(i) OVER (ORDER BY t ROWS BETWEEN 1 PRECEDING AND ^1 FOLLOWING) FROM events | 0A000 | CURRENT ROW
             SELECT SUM(i) OVER (ORDER BY t ROWS ^1000001 PRECEDING) FROM events | 54000 | 1000000
             SELECT ^SUM(i) OVER w FROM events WINDOW w AS (w) | 42704 | WINDOW w AS
-            SELECT 1 FROM events JOIN ^trades ON s = symbol | 0A000 | reference table
+            SELECT 1 FROM events LEFT JOIN ^trades ON s = symbol | 0A000 | reference table
+            SELECT 1 FROM events JOIN ^trades ON s < symbol | 0A000 | without equal keys
+            SELECT 1 FROM ^WINDOWS ASOF JOIN trades ON t + INTERVAL '1' SECOND >= trade_time | 0A000 | name it in WITH
             SELECT 1 FROM events ASOF JOIN ^trades ON t <= trade_time | 0A000 | add l.t >= r.trade_time
             SELECT 1 FROM events ASOF JOIN trades ON ^t >= trade_time AND l < quantity | 0A000 | move other conditions to WHERE
             SELECT 1 FROM events JOIN trades ON ^t < trade_time AND trade_time < t | 22023 | no event times

@@ -30,6 +30,21 @@ class BenchCommandTest {
                 .isEmpty();
     }
 
+    @Test
+    void verifiesEveryQueryOfTheWorkloadsWithSeveralStreams(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        var cluster = new ProcessCluster(directory);
+        try {
+            cluster.startNodes(2);
+            assertEveryQueryVerified(cluster, "nexmark --preload --rate 500 --duration 40s", 15);
+            JsonNode report = assertEveryQueryVerified(
+                    cluster, "quotes --rate 11000 --duration 4s --warm-up 0s --pause 1s:2s:quotes", 30);
+            assertThat(report.at("/latency/measured_queries").asInt()).isGreaterThan(20);
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
     /** Mix 3 has 500,000 keys, so its state exceeds the account of this heap. */
     @Test
     @SmallHeapTest.Stress
@@ -58,6 +73,18 @@ class BenchCommandTest {
         runBench("--allowed-lateness 1s").assertFailure("--allowed-lateness 200ms");
         runBench("--compare-strategies").assertFailure("pass --preload");
         runBench("--sample-keys 2").assertFailure("key fraction");
+        runBench("--pause 1s:1s:quotes").assertFailure("STREAM|PARTITION");
+        CommandResult.runCommand("bench", "--workload=../../workloads/quotes", "--topic=both")
+                .assertFailure("2 streams");
+    }
+
+    private static JsonNode assertEveryQueryVerified(ProcessCluster cluster, String workloadAndOptions, int queryCount)
+            throws IOException {
+        CommandResult result = CommandResult.runOnCluster(
+                cluster.directory(), "bench --json --partitions 4 --workload ../../workloads/" + workloadAndOptions);
+        JsonNode report = new ObjectMapper().readTree(result.assertSuccess());
+        assertThat(result.errors()).contains(queryCount + " queries (0 without rows)", "equals the reference");
+        return report;
     }
 
     private static CommandResult runBench(String options) {

@@ -31,14 +31,14 @@ public record Benchmark(
     public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
             throws SQLException, IOException, InterruptedException {
         try (KafkaLogService log = kafka.openLog(SOURCE_COMPRESSION)) {
-            createEmptySource(log, settings.feed().destination());
+            settings.feeds().forEach(feed -> createEmptySource(log, feed.destination()));
             cluster.createTables(settings.workload());
             if (settings.comparesStrategies()) {
                 return new StrategyComparison(this, settings, log, progress)
                         .compareStrategies(describeConditions(settings));
             }
             BenchmarkRun run = new BenchmarkRun(settings, log, kafka.namespace(), cluster, processes, progress);
-            Measurements measurements = settings.feed().schedule().paced() ? run.runPaced() : run.runPreloaded();
+            Measurements measurements = settings.getFeed().schedule().paced() ? run.runPaced() : run.runPreloaded();
 
             progress.accept("Comparing the output with the reference");
             Instant verificationStart = Instant.now();
@@ -87,7 +87,7 @@ public record Benchmark(
     }
 
     private Map<String, Object> describeConditions(BenchmarkSettings settings) {
-        FeedOptions feed = settings.feed();
+        FeedOptions feed = settings.getFeed();
         Map<String, Object> all = new LinkedHashMap<>();
         all.put("workload", settings.workload().name());
         all.put("queries", settings.workload().queryStatements().size());
@@ -98,7 +98,7 @@ public record Benchmark(
         all.put("layout", feed.destination().layout().toString());
         all.put("source_partitions", feed.destination().partitionCount());
         all.put("source_compression", SOURCE_COMPRESSION);
-        if (feed.columns().isEmpty()) {
+        if (feed.stream().kind().hasSymbol()) {
             all.put("symbols", feed.symbols().names().size());
         }
         all.put("seed", feed.seed());

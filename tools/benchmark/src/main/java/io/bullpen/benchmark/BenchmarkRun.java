@@ -51,6 +51,7 @@ final class BenchmarkRun {
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private final SortedMap<Duration, String> pendingStatements;
     private List<String> retainedQueryNames = List.of();
+    private boolean hasKilledWorker;
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumerGroup consumer;
 
@@ -78,7 +79,7 @@ final class BenchmarkRun {
         Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
                 .filter(query -> query.endNanos() == QueryEntry.NO_END)
                 .toList();
-        try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
+        try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
@@ -93,7 +94,7 @@ final class BenchmarkRun {
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
                 generator.getCompletion().join();
-                cluster.advanceWatermark(settings.workload().stream(), generator.getEnd());
+                cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
                 awaitOutput(generator, generator.getEnd());
                 results.drainResults();
             }
@@ -106,7 +107,7 @@ final class BenchmarkRun {
 
     /** Measures from the creation of the queries to the commit of the last row. */
     Measurements runPreloaded() throws SQLException, IOException, InterruptedException {
-        try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
+        try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             while (!generator.getCompletion().isDone()) {
                 generator
                         .getCompletion()
@@ -119,7 +120,7 @@ final class BenchmarkRun {
                         generator.getProgress().getTradeCount()));
             }
             generator.getCompletion().join();
-            cluster.advanceWatermark(settings.workload().stream(), generator.getEnd());
+            cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
             Duration creationTime = createQueries();
             awaitOutput(generator, generator.getEnd());
             return finishRun(generator, creationTime, _ -> true);
@@ -155,15 +156,20 @@ final class BenchmarkRun {
                 .toList();
     }
 
-    private void killWorkerIfDue(Instant feedStart) {
+    private void killWorkerIfDue(Instant feedStart) throws SQLException {
         Duration killTime = settings.workerKillTime();
-        if (killTime == null || Instant.now().isBefore(feedStart.plus(killTime))) {
+        if (killTime == null || hasKilledWorker || Instant.now().isBefore(feedStart.plus(killTime))) {
             return;
         }
         if (processes.workers().size() < 2) {
             throw new BenchmarkException("--kill-worker needs a local cluster with at least 2 workers");
         }
-        processes.workers().getLast().destroyForcibly();
+        cluster.visitRows("SHOW WORKERS", row -> {
+            ProcessHandle worker = processes.workers().get(row.getString("worker"));
+            if (!hasKilledWorker && worker != null && row.getString("role").equals("active")) {
+                hasKilledWorker = worker.destroyForcibly();
+            }
+        });
     }
 
     private void probeMemoryIfDue(Instant feedStart) {
@@ -224,7 +230,7 @@ final class BenchmarkRun {
                 processes.readWorkerMebibytes("VmHWM"),
                 memoryProbes.stream().map(CompletableFuture::join).toList());
         Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);
-        cluster.advanceWatermark(settings.workload().stream(), finalWatermark);
+        cluster.advanceWatermarks(settings.workload().streams(), finalWatermark);
         awaitOutput(generator, finalWatermark);
         return measurements;
     }
@@ -244,7 +250,7 @@ final class BenchmarkRun {
     }
 
     private Sample takeSample(Generator generator) throws SQLException {
-        long sentCount = IntStream.range(0, settings.feed().destination().partitionCount())
+        long sentCount = IntStream.range(0, settings.getFeed().destination().partitionCount())
                 .mapToLong(generator.getProgress()::getRecordCount)
                 .sum();
         Sample sample = sampler.takeSample(sentCount, consumer == null ? 0 : consumer.getCpuSeconds());

@@ -1,6 +1,7 @@
 package io.bullpen.benchmark;
 
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.verification.VerificationOptions;
 import java.time.Duration;
 import java.util.List;
@@ -12,17 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to run.
  *
+ * @param feeds one for each stream of {@code workload}
  * @param warmUp the beginning of a paced feed, which is not measured
  * @param sampledQueryCount how many random queries to verify, or null to choose by the length of the feed
  * @param keyFraction the share of their source rows whose result keys are verified, or null likewise
  * @param latencyQueryCount how many random queries have their latency measured, or null for all
- * @param workerKillTime when, after the start of a paced feed, the last worker gets SIGKILL; null for never
+ * @param workerKillTime when, after the start of a paced feed, an active worker gets SIGKILL; null for never
  * @param memoryProbeTimes when, after the start of a paced feed, the live heap of the workers is measured
  * @param statementsByTime the SQL to execute at times after the start of a paced feed
  */
 public record BenchmarkSettings(
         Workload workload,
-        FeedOptions feed,
+        List<FeedOptions> feeds,
         Duration warmUp,
         @Nullable Integer sampledQueryCount,
         @Nullable Double keyFraction,
@@ -42,6 +44,7 @@ public record BenchmarkSettings(
     private static final double LONG_FEED_KEY_FRACTION = 0.002;
 
     public BenchmarkSettings {
+        FeedOptions feed = feeds.getFirst();
         if (latencyQueryCount != null && latencyQueryCount < 1) {
             throw new IllegalArgumentException(
                     "--latency-queries is %d; expected at least 1".formatted(latencyQueryCount));
@@ -54,20 +57,27 @@ public record BenchmarkSettings(
                     "a warm-up of %s leaves nothing of the duration %s to measure; shorten it"
                             .formatted(warmUp, feed.schedule().duration()));
         }
-        if (feed.disorder().allowedLateness().toNanos() != workload.stream().latenessNanos()) {
-            throw new IllegalArgumentException(
-                    "the feed and the table differ in their allowed lateness, which would falsify latencies; pass --allowed-lateness %dms"
-                            .formatted(workload.stream().latenessNanos() / 1_000_000));
+        for (StreamTable stream : workload.streams()) {
+            if (feed.disorder().allowedLateness().toNanos() != stream.latenessNanos()) {
+                throw new IllegalArgumentException(
+                        "the feed and table %s differ in their allowed lateness, which would falsify latencies; pass --allowed-lateness %dms"
+                                .formatted(stream.name(), stream.latenessNanos() / 1_000_000));
+            }
         }
         // Refuses an invalid sample before the run rather than after it.
         var _ = new VerificationOptions.Sample(
                 Objects.requireNonNullElse(sampledQueryCount, 1), Objects.requireNonNullElse(keyFraction, 1.0), 0);
     }
 
+    /** Returns the options of the first stream, for the settings that all streams share. */
+    FeedOptions getFeed() {
+        return feeds.getFirst();
+    }
+
     /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */
     boolean truncatesResults() {
-        return feed.schedule().paced()
-                && (feed.schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0
+        return getFeed().schedule().paced()
+                && (getFeed().schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0
                         || countEvents() > MAX_UNTRUNCATED_EVENT_COUNT);
     }
 
@@ -92,6 +102,6 @@ public record BenchmarkSettings(
     }
 
     private long countEvents() {
-        return feed.schedule().rate() * feed.schedule().duration().toSeconds();
+        return getFeed().schedule().rate() * getFeed().schedule().duration().toSeconds();
     }
 }

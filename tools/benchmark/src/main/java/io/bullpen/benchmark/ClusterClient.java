@@ -61,9 +61,11 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    public void advanceWatermark(StreamTable stream, Instant watermark) throws SQLException {
-        executeStatements(List.of("ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE"
-                .formatted(SqlScript.quoteIdentifier(stream.name()), SQL_TIMESTAMP.format(watermark))));
+    public void advanceWatermarks(List<StreamTable> streams, Instant watermark) throws SQLException {
+        executeStatements(streams.stream()
+                .map(stream -> "ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE"
+                        .formatted(SqlScript.quoteIdentifier(stream.name()), SQL_TIMESTAMP.format(watermark)))
+                .toList());
     }
 
     /** Repeats {@code query} once if the connection is lost, so that a run survives a change of leader. */

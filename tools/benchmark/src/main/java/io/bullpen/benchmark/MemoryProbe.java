@@ -24,7 +24,7 @@ record MemoryProbe(Duration feedTime, List<Long> liveHeap, List<Long> resident) 
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         try {
             List<Process> histograms = new ArrayList<>();
-            for (ProcessHandle worker : processes.workers()) {
+            for (ProcessHandle worker : processes.workers().values()) {
                 histograms.add(new ProcessBuilder(jcmd, Long.toString(worker.pid()), "GC.class_histogram")
                         .redirectErrorStream(true)
                         .start());

@@ -7,6 +7,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ final class Sampler {
     private final Map<ProcessHandle, Duration> cpuTimes = new HashMap<>();
     private final Map<Sample.TaskId, Sample.Counters> taskCounters = new HashMap<>();
     private final Map<Sample.TaskId, Long> computedRowsByTask = new HashMap<>();
-    private final Map<Integer, Long> readOffsets = new HashMap<>();
+    private final Map<String, Long> readOffsets = new HashMap<>();
     private long maxSnapshotMillis;
     private long maxBufferedBytes;
     private int planVersion;
@@ -40,7 +41,7 @@ final class Sampler {
     Sample takeSample(long sentRecordCount, double consumerCpuSeconds) throws SQLException {
         Instant time = Instant.now();
         Sample.Cpu cpu = new Sample.Cpu(
-                readCpuSeconds(processes.workers()),
+                readCpuSeconds(processes.workers().values()),
                 Arrays.stream(readCpuSeconds(processes.coordinators())).sum(),
                 Arrays.stream(readCpuSeconds(processes.brokers())).sum(),
                 readCpuSeconds(ProcessHandle.current()),
@@ -92,7 +93,7 @@ final class Sampler {
         return taskCounters.keySet().stream().filter(task -> task.index() == 0).count();
     }
 
-    private double[] readCpuSeconds(List<ProcessHandle> nodes) {
+    private double[] readCpuSeconds(Collection<ProcessHandle> nodes) {
         return nodes.stream().mapToDouble(this::readCpuSeconds).toArray();
     }
 
@@ -116,9 +117,11 @@ final class Sampler {
     }
 
     private long readRecordCount() throws SQLException {
-        Map<Integer, Long> offsets = new HashMap<>();
+        Map<String, Long> offsets = new HashMap<>();
         cluster.visitRows(
-                "SHOW WATERMARKS", row -> offsets.merge(row.getInt("partition"), row.getLong("offset"), Math::min));
+                "SHOW WATERMARKS",
+                row -> offsets.merge(
+                        row.getString("table") + "/" + row.getInt("partition"), row.getLong("offset"), Math::min));
         readOffsets.putAll(offsets);
         return readOffsets.values().stream().mapToLong(Long::longValue).sum();
     }

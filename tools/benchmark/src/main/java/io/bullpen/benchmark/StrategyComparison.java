@@ -63,9 +63,9 @@ final class StrategyComparison {
 
     Report compareStrategies(Map<String, Object> conditions) throws SQLException, InterruptedException {
         Map<String, Map<String, List<Run>>> runsByQuery = new LinkedHashMap<>();
-        try (Generator generator = Generator.start(settings.feed(), log::openAppender)) {
+        try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             generator.getCompletion().join();
-            cluster.advanceWatermark(settings.workload().stream(), generator.getEnd());
+            cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
             for (Statement.CreateQuery query : settings.workload().parseQueries()) {
                 runsByQuery.put(query.name(), measureStrategies(query, generator));
             }

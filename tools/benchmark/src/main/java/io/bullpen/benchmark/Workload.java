@@ -1,8 +1,7 @@
 package io.bullpen.benchmark;
 
-import io.bullpen.generator.options.ColumnModel;
-import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
@@ -14,72 +13,75 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * The statements and reference data of a workload directory.
  *
- * @param stream the table that the feed fills
+ * @param streams the tables that the feed fills, which are the streams that a query reads
  * @param referenceFiles by table name, a CSV file with a header
  */
 public record Workload(
         String name,
-        StreamTable stream,
+        List<StreamTable> streams,
         List<String> tableStatements,
         Map<String, Path> referenceFiles,
         List<String> queryStatements) {
     /**
      * Reads {@code schema.sql}, {@code <table>.csv} for each reference table, and {@code queryFile}.
      *
-     * @param streamOptions settings that replace those in the stream's {@code WITH} clause
-     * @param queryOptions likewise for every query
+     * @param streamOptions returns the settings that replace those in a stream's {@code WITH} clause
+     * @param queryOptions such settings for every query
      */
     public static Workload readDirectory(
-            Path directory, Path queryFile, Map<String, String> streamOptions, Map<String, String> queryOptions)
+            Path directory,
+            Path queryFile,
+            Function<StreamTable, Map<String, String>> streamOptions,
+            Map<String, String> queryOptions)
             throws IOException {
-        Path schemaFile = directory.resolve("schema.sql");
-        List<StreamTable> streams = new ArrayList<>();
+        Map<Table, String> schema = readSchema(directory);
+        List<String> queryStatements = readQueries(directory.resolve(queryFile), queryOptions);
+        List<StreamTable> streams = new ArrayList<>(readStreams(directory));
+        if (streams.size() > 1) {
+            streams.retainAll(queryStatements.stream()
+                    .map(text -> QueryTranslator.translateQuery(parseQuery(text).query(), List.copyOf(schema.keySet())))
+                    .flatMap(plan -> plan.getStreams().stream())
+                    .toList());
+        }
         List<String> tableStatements = new ArrayList<>();
         Map<String, Path> referenceFiles = new TreeMap<>();
-        for (SqlText text : SqlScript.splitStatements(Files.readString(schemaFile))) {
-            if (!(StatementParser.parseStatement(text) instanceof Statement.CreateTable create)) {
-                throw new IllegalArgumentException(schemaFile + " may hold only CREATE TABLE statements");
+        schema.forEach((table, text) -> {
+            if (!(table instanceof StreamTable stream)) {
+                tableStatements.add(text);
+                referenceFiles.put(table.name(), directory.resolve(table.name() + ".csv"));
+            } else if (streams.contains(stream)) {
+                tableStatements.add(removeOptions(text) + formatOptions(stream.options(), streamOptions.apply(stream)));
             }
-            if (QueryTranslator.translateTable(create) instanceof StreamTable stream) {
-                streams.add(stream);
-                tableStatements.add(removeOptions(text.text()) + formatOptions(stream.options(), streamOptions));
-            } else {
-                tableStatements.add(text.text());
-                referenceFiles.put(
-                        create.table().name(), directory.resolve(create.table().name() + ".csv"));
-            }
-        }
-        if (streams.size() != 1) {
-            throw new IllegalArgumentException(
-                    "%s creates %d streams; a workload needs exactly one".formatted(schemaFile, streams.size()));
-        }
+        });
         return new Workload(
-                String.valueOf(queryFile.getFileName()),
-                streams.getFirst(),
-                tableStatements,
-                referenceFiles,
-                readQueries(directory.resolve(queryFile), queryOptions));
+                String.valueOf(queryFile.getFileName()), streams, tableStatements, referenceFiles, queryStatements);
     }
 
-    /** Returns the distributions of the stream's columns, or an empty list if they are those of the trade feed. */
-    public List<ColumnModel> readColumnModels(Path directory) throws IOException {
-        return stream.columns().equals(TradeModel.COLUMNS)
-                ? List.of()
-                : ColumnModel.readModels(stream.columns(), directory);
+    /** Returns all streams of {@code schema.sql}, in its order. */
+    public static List<StreamTable> readStreams(Path directory) throws IOException {
+        List<StreamTable> streams = readSchema(directory).keySet().stream()
+                .filter(StreamTable.class::isInstance)
+                .map(StreamTable.class::cast)
+                .toList();
+        if (streams.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "schema.sql in %s creates no stream; add a table with a WATERMARK".formatted(directory));
+        }
+        return streams;
     }
 
     List<Statement.CreateQuery> parseQueries() {
-        return queryStatements.stream()
-                .map(text -> (Statement.CreateQuery) StatementParser.parseStatement(SqlText.of(text)))
-                .toList();
+        return queryStatements.stream().map(Workload::parseQuery).toList();
     }
 
     static String formatQuery(String name, Statement.CreateQuery create, Map<String, String> overrides) {
@@ -90,6 +92,23 @@ public record Workload(
                         SqlScript.quoteIdentifier(name),
                         formatOptions(options, overrides),
                         create.query().text());
+    }
+
+    private static Statement.CreateQuery parseQuery(String text) {
+        return (Statement.CreateQuery) StatementParser.parseStatement(SqlText.of(text));
+    }
+
+    /** Returns each table with the statement that creates it. */
+    private static Map<Table, String> readSchema(Path directory) throws IOException {
+        Path file = directory.resolve("schema.sql");
+        Map<Table, String> schema = new LinkedHashMap<>();
+        for (SqlText text : SqlScript.splitStatements(Files.readString(file))) {
+            if (!(StatementParser.parseStatement(text) instanceof Statement.CreateTable create)) {
+                throw new IllegalArgumentException(file + " may hold only CREATE TABLE statements");
+            }
+            schema.put(QueryTranslator.translateTable(create), text.text());
+        }
+        return schema;
     }
 
     private static List<String> readQueries(Path file, Map<String, String> overrides) throws IOException {

@@ -48,8 +48,10 @@ class ResultTimeReaderTest {
     }
 
     private static LogicalPlan translateQuery(String sql) throws IOException {
-        StreamTable stream =
-                Workload.readDirectory(Path.of("../../workloads"), Path.of("basic.sql"), Map.of(), Map.of()).stream();
+        StreamTable stream = Workload.readDirectory(
+                        Path.of("../../workloads"), Path.of("basic.sql"), _ -> Map.of(), Map.of())
+                .streams()
+                .getFirst();
         return QueryTranslator.translateQuery(SqlText.of(sql), List.of(stream));
     }
 }

@@ -46,6 +46,6 @@ class WorkloadTest {
         Files.writeString(directory.resolve("schema.sql"), SCHEMA);
         Files.writeString(directory.resolve("queries.sql"), queries);
         return Workload.readDirectory(
-                directory, Path.of("queries.sql"), Map.of("format", "json"), Map.of("partitioning", "single"));
+                directory, Path.of("queries.sql"), _ -> Map.of("format", "json"), Map.of("partitioning", "single"));
     }
 }

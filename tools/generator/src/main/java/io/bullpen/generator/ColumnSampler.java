@@ -53,7 +53,7 @@ final class ColumnSampler {
         for (int skipped = 0; skipped < 2 * index; skipped++) {
             seeds.nextLong();
         }
-        ColumnModel model = options.columns().get(index);
+        ColumnModel model = options.stream().columns().get(index);
         boolean isKey = options.findKeyColumn().equals(Optional.of(model));
         return new ColumnSampler(model, values, seeds, isKey ? options.symbols().hotInterval() : Duration.ZERO);
     }

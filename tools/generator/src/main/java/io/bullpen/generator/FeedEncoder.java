@@ -2,16 +2,18 @@ package io.bullpen.generator;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.DataFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Completes events with their sampled columns, and encodes them as records. */
-abstract sealed class FeedEncoder permits TradeEncoder, SchemaEncoder {
+abstract sealed class FeedEncoder permits TradeEncoder, QuoteEncoder, NexmarkEncoder, SchemaEncoder {
     static final int BATCH_CAPACITY = 512;
 
     private static final int[] BATCH_ROWS = IntStream.range(0, BATCH_CAPACITY).toArray();
@@ -31,7 +33,17 @@ abstract sealed class FeedEncoder permits TradeEncoder, SchemaEncoder {
     }
 
     static FeedEncoder create(FeedOptions options, TradeSampler sampler) {
-        return options.columns().isEmpty() ? new TradeEncoder(options, sampler) : new SchemaEncoder(options);
+        return switch (options.stream().kind()) {
+            case TRADES -> new TradeEncoder(options, sampler);
+            case QUOTES -> new QuoteEncoder(options, sampler);
+            case PERSONS, AUCTIONS, BIDS -> new NexmarkEncoder(options);
+            case OTHER -> new SchemaEncoder(options);
+        };
+    }
+
+    static Vector toVector(List<TradeModel.Label> labels) {
+        return Vector.of(
+                SqlType.VARCHAR, labels.stream().map(TradeModel.Label::text).toList());
     }
 
     /** Appends each event to the element of {@code targets} for its partition. */

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
-/** Live counts of what the log has acknowledged to one generator. Any thread may read them. */
+/** Live counts of what the log has acknowledged to one generator, summed over its streams. Any thread may read them. */
 public final class FeedProgress {
     private final AtomicLongArray tradeCounts;
     private final AtomicLongArray heartbeatCounts;

@@ -1,6 +1,6 @@
 package io.bullpen.generator;
 
-import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Schedule;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -11,19 +11,14 @@ import java.util.concurrent.locks.LockSupport;
  * @param startMillis the event time of tick 0, since the Unix epoch
  */
 record FeedRun(
-        FeedOptions options,
-        TradeSampler sampler,
-        long startMillis,
-        InstantSource clock,
-        FeedProgress progress,
-        AtomicBoolean stopRequested) {
+        Schedule schedule, long startMillis, InstantSource clock, FeedProgress progress, AtomicBoolean stopRequested) {
     long getTimeNanos(long tick) {
         return (startMillis + tick) * Market.TICK_NANOS;
     }
 
     /** In a paced feed, waits until {@code tick} starts on the wall clock, or until a stop is requested. */
     void awaitTick(long tick) {
-        while (options.schedule().paced() && !stopRequested.get()) {
+        while (schedule.paced() && !stopRequested.get()) {
             long lagMillis = clock.millis() - (startMillis + tick);
             if (lagMillis >= 0) {
                 progress.recordLag(lagMillis);

@@ -15,6 +15,7 @@ final class FeedShard {
 
     private final FeedRun run;
     private final Schedule schedule;
+    private final Destination destination;
     private final Disorder disorder;
     private final int[] partitions;
     private final WatermarkTimeline timeline;
@@ -30,18 +31,18 @@ final class FeedShard {
 
     private long tick;
 
-    FeedShard(FeedRun run, int[] partitions, WatermarkTimeline timeline, LogAppender appender) {
+    FeedShard(FeedRun run, TradeSampler sampler, int[] partitions, WatermarkTimeline timeline, LogAppender appender) {
         this.run = run;
         this.partitions = partitions;
         this.timeline = timeline;
-        FeedOptions options = run.options();
+        FeedOptions options = sampler.getOptions();
         schedule = options.schedule();
+        destination = options.destination();
         disorder = options.disorder();
-        market = new Market(options, run.sampler(), run.getTimeNanos(0), partitions);
+        market = new Market(options, sampler, run.getTimeNanos(0), partitions);
         queue = new DelayQueue(disorder.maxDelay());
-        sender = new RecordSender(
-                options.destination(), appender, FeedEncoder.create(options, run.sampler()), run.progress());
-        bufferedWatermarks = new long[options.destination().partitionCount()];
+        sender = new RecordSender(destination, appender, FeedEncoder.create(options, sampler), run.progress());
+        bufferedWatermarks = new long[destination.partitionCount()];
         Arrays.fill(bufferedWatermarks, Long.MIN_VALUE);
         scheduledWatermarks = bufferedWatermarks.clone();
     }
@@ -91,7 +92,6 @@ final class FeedShard {
 
     /** Records the watermark before sending, so that whoever sees a result can look up its send time. */
     private void sendDueRecords(int[] activePartitions) {
-        Destination destination = run.options().destination();
         if (endsInterval(destination.heartbeatInterval())) {
             long watermarkNanos =
                     run.getTimeNanos(tick + 1) - disorder.allowedLateness().toNanos();

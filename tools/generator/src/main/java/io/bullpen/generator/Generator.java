@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** One running instance of a feed. Any thread may call it. */
 public final class Generator implements AutoCloseable {
@@ -25,27 +24,38 @@ public final class Generator implements AutoCloseable {
     private final List<WatermarkTimeline> timelines = new ArrayList<>();
     private final CompletableFuture<Void> completion;
 
-    Generator(FeedOptions options, Supplier<CompletableFuture<LogAppender>> appenderFactory, InstantSource clock) {
+    Generator(
+            List<FeedOptions> streams, Supplier<CompletableFuture<LogAppender>> appenderFactory, InstantSource clock) {
+        record Assignment(TradeSampler sampler, int[] partitions, CompletableFuture<LogAppender> appender) {}
+
+        FeedOptions options = streams.getFirst();
         checkStart(options, clock.instant());
         int partitionCount = options.destination().partitionCount();
-        TradeSampler sampler = new TradeSampler(options);
-        List<int[]> assignments = options.parallelism().assignPartitions(partitionCount);
-        List<CompletableFuture<LogAppender>> appenders =
-                Stream.generate(appenderFactory).limit(assignments.size()).toList();
-        // Connecting precedes the start, so that a paced feed does not begin behind its schedule.
-        appenders.forEach(Generator::awaitOutcome);
-        long startMillis = chooseStart(options, clock.instant()).toEpochMilli();
-        run = new FeedRun(options, sampler, startMillis, clock, new FeedProgress(partitionCount), new AtomicBoolean());
-        List<CompletableFuture<Void>> shards = new ArrayList<>();
-        for (int i = 0; i < assignments.size(); i++) {
-            shards.add(startShard(assignments.get(i), appenders.get(i)));
+        List<Assignment> assignments = new ArrayList<>();
+        for (FeedOptions stream : streams) {
+            TradeSampler sampler = new TradeSampler(stream);
+            for (int[] partitions : options.parallelism().assignPartitions(partitionCount)) {
+                assignments.add(new Assignment(sampler, partitions, appenderFactory.get()));
+            }
         }
-        completion = CompletableFuture.allOf(shards.toArray(CompletableFuture[]::new));
+        // Connecting precedes the start, so that a paced feed does not begin behind its schedule.
+        assignments.forEach(shard -> awaitOutcome(shard.appender()));
+        long startMillis = chooseStart(options, clock.instant()).toEpochMilli();
+        run = new FeedRun(
+                options.schedule(), startMillis, clock, new FeedProgress(partitionCount), new AtomicBoolean());
+        completion = CompletableFuture.allOf(assignments.stream()
+                .map(shard -> startShard(shard.sampler(), shard.partitions(), shard.appender()))
+                .toArray(CompletableFuture[]::new));
     }
 
-    /** Starts writing to a topic that exists. It opens one appender per thread, and closes them at the end. */
+    /** Starts a feed of one stream. */
     public static Generator start(FeedOptions options, Supplier<CompletableFuture<LogAppender>> appenderFactory) {
-        return new Generator(options, appenderFactory, InstantSource.system());
+        return start(List.of(options), appenderFactory);
+    }
+
+    /** Starts writing to topics that exist. It opens one appender per stream and thread, and closes them at the end. */
+    public static Generator start(List<FeedOptions> streams, Supplier<CompletableFuture<LogAppender>> appenderFactory) {
+        return new Generator(streams, appenderFactory, InstantSource.system());
     }
 
     /**
@@ -77,7 +87,7 @@ public final class Generator implements AutoCloseable {
 
     /** Returns a time above the event time of every trade. */
     public Instant getEnd() {
-        return getStart().plus(run.options().schedule().duration());
+        return getStart().plus(run.schedule().duration());
     }
 
     public FeedProgress getProgress() {
@@ -115,16 +125,21 @@ public final class Generator implements AutoCloseable {
         awaitOutcome(completion);
     }
 
-    private CompletableFuture<Void> startShard(int[] partitions, CompletableFuture<LogAppender> appender) {
+    private CompletableFuture<Void> startShard(
+            TradeSampler sampler, int[] partitions, CompletableFuture<LogAppender> appender) {
         Thread.Builder thread = Thread.ofPlatform().daemon().name("generator-" + timelines.size());
         WatermarkTimeline timeline = new WatermarkTimeline();
         timelines.add(timeline);
-        return CompletableFuture.runAsync(() -> runShard(partitions, timeline, appender), thread::start);
+        return CompletableFuture.runAsync(() -> runShard(sampler, partitions, timeline, appender), thread::start);
     }
 
-    private void runShard(int[] partitions, WatermarkTimeline timeline, CompletableFuture<LogAppender> openedAppender) {
+    private void runShard(
+            TradeSampler sampler,
+            int[] partitions,
+            WatermarkTimeline timeline,
+            CompletableFuture<LogAppender> openedAppender) {
         try (LogAppender appender = openedAppender.join()) {
-            new FeedShard(run, partitions, timeline, appender).writeFeed();
+            new FeedShard(run, sampler, partitions, timeline, appender).writeFeed();
         } catch (RuntimeException | Error failure) {
             run.stopRequested().set(true);
             throw failure;

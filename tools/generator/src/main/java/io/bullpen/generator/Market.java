@@ -2,13 +2,14 @@ package io.bullpen.generator;
 
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.StreamModel;
 import io.bullpen.generator.options.TradeModel;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * Creates the trades of a feed in event-time order. A price depends on every earlier trade of its symbol, in any
- * partition, so each shard simulates all prices and keeps its own trades. Shards therefore never communicate.
+ * Creates the events of a feed in event-time order. A price depends on every earlier event of its symbol, in any stream
+ * and partition, so each shard simulates all prices and keeps its own events. Shards therefore never communicate.
  */
 final class Market {
     static final long TICK_NANOS = 1_000_000;
@@ -19,6 +20,7 @@ final class Market {
     private static final double PRICE_UNITS = 10_000;
 
     private final Schedule schedule;
+    private final StreamModel stream;
     private final TradeModel.Prices model;
     private final TradeSampler sampler;
     private final long startNanos;
@@ -39,6 +41,7 @@ final class Market {
         this.sampler = sampler;
         this.startNanos = startNanos;
         schedule = options.schedule();
+        stream = options.stream();
         model = options.trades().prices();
         ownedPartitions = new boolean[options.destination().partitionCount()];
         Arrays.stream(partitions).forEach(partition -> ownedPartitions[partition] = true);
@@ -63,6 +66,9 @@ final class Market {
             int symbol = tickSymbols[i];
             double factor = priceFactors[symbol] * (1 + model.volatility() * random.nextGaussian());
             priceFactors[symbol] = Math.clamp(factor, minFactor, model.maxFactor());
+            if (!stream.hasEvent(tradeId)) {
+                continue;
+            }
             long elapsedNanos = tick * TICK_NANOS + i * MICROS_PER_TICK / tradeCount * NANOS_PER_MICRO;
             int partition = sampler.drawPartition(tradeId, startNanos + elapsedNanos, symbol);
             if (ownedPartitions[partition]) {

@@ -1,16 +1,15 @@
 package io.bullpen.generator;
 
 import io.bullpen.data.ByteWriter;
-import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Disorder;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Schedule;
 import io.bullpen.generator.options.Sharding;
+import io.bullpen.generator.options.StreamModel;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** Produces the records of a feed in memory and in event-time order, for measurements that involve no log. */
@@ -27,11 +26,11 @@ public final class MemoryFeed {
             long seed,
             Schedule schedule,
             SymbolMix symbols,
-            List<ColumnModel> columns,
+            StreamModel stream,
             Destination destination,
             long startNanos) {
         var options = new FeedOptions(
-                seed, schedule, symbols, TradeModel.DEFAULT, NO_DISORDER, destination, Sharding.ofThreads(1), columns);
+                seed, schedule, symbols, TradeModel.DEFAULT, NO_DISORDER, destination, Sharding.ofThreads(1), stream);
         var sampler = new TradeSampler(options);
         market = new Market(
                 options,

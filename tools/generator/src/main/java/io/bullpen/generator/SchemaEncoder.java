@@ -12,7 +12,7 @@ final class SchemaEncoder extends FeedEncoder {
     SchemaEncoder(FeedOptions options) {
         super(
                 options.destination().format(),
-                options.columns().stream().map(ColumnModel::column).toList());
+                options.stream().columns().stream().map(ColumnModel::column).toList());
 
         samplers = IntStream.range(0, columns.length)
                 .mapToObj(i -> ColumnSampler.createForColumn(options, i, columns[i]))

@@ -1,10 +1,8 @@
 package io.bullpen.generator;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.TradeModel;
-import java.util.List;
 
 /** Encodes records of the {@code trades} table, with the symbol as their key. */
 final class TradeEncoder extends FeedEncoder {
@@ -45,10 +43,5 @@ final class TradeEncoder extends FeedEncoder {
         }
         venues.gather(venueLabels, venueIndexes, rowCount);
         sides.gather(sideLabels, sideIndexes, rowCount);
-    }
-
-    private static Vector toVector(List<TradeModel.Label> labels) {
-        return Vector.of(
-                SqlType.VARCHAR, labels.stream().map(TradeModel.Label::text).toList());
     }
 }

@@ -14,8 +14,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The properties of a trade that are a function of the seed and its ID. It is immutable, so shards share it. */
+/** The properties of a trade or quote that are a function of the seed and its ID. It is immutable, so shards share it. */
 final class TradeSampler {
+    private static final double MAX_HALF_SPREAD = 0.0005;
+    private static final int QUOTE_LOT_SIZE = 100;
+    private static final int MAX_QUOTE_LOTS = 20;
+
     private final FeedOptions options;
     private final long[] streamSeeds;
     private final StringDictionary symbolNames = new StringDictionary();
@@ -42,7 +46,7 @@ final class TradeSampler {
                 .filter(_ -> options.destination().layout() == Layout.KEYED)
                 .map(key -> ColumnSampler.createForColumn(
                                 options,
-                                options.columns().indexOf(key),
+                                options.stream().columns().indexOf(key),
                                 new Vector(key.column().type()))
                         .createPartitioner(partitioning))
                 .orElse(null);
@@ -50,6 +54,10 @@ final class TradeSampler {
         quantityRanges = createTable(options.trades().quantities(), TradeModel.Quantities::weight);
         venues = createTable(options.trades().venues(), TradeModel.Label::weight);
         sides = createTable(options.trades().sides(), TradeModel.Label::weight);
+    }
+
+    FeedOptions getOptions() {
+        return options;
     }
 
     /** Returns a read-only dictionary in which the code of a symbol is its index. */
@@ -76,6 +84,15 @@ final class TradeSampler {
                 .get(quantityRanges.selectIndex(drawBits(Property.QUANTITY_RANGE, tradeId)));
         return range.lotSize()
                 * (range.minLots() + drawBelow(Property.LOTS, tradeId, 1L + range.maxLots() - range.minLots()));
+    }
+
+    /** Returns the distance of a bid or an ask from the price, as a fraction of that price. */
+    double drawHalfSpread(long sideId) {
+        return MAX_HALF_SPREAD * drawFraction(Property.SPREAD, sideId);
+    }
+
+    long drawQuoteSize(long sideId) {
+        return QUOTE_LOT_SIZE * (1 + drawBelow(Property.QUOTE_LOTS, sideId, MAX_QUOTE_LOTS));
     }
 
     int drawVenue(long tradeId) {
@@ -144,6 +161,8 @@ final class TradeSampler {
         SIDE,
         PARTITION,
         LATENESS,
-        DELAY
+        DELAY,
+        SPREAD,
+        QUOTE_LOTS
     }
 }

@@ -77,15 +77,15 @@ class ColumnSamplerTest {
 
     @Test
     void refusesInvalidModels(@TempDir Path directory) throws IOException {
-        assertThat(ColumnModel.readModels(List.of(DEVICE), directory))
+        Path file = directory.resolve("feed.columns.csv");
+        assertThat(ColumnModel.readModels(List.of(DEVICE), file))
                 .containsExactly(new ColumnModel(DEVICE, 0, 10_000, 1, 0.1));
         for (var invalid : Map.of("site,0,1,0,0", "unknown column \"site\"", "device,0,1e10,0,0", "max of device")
                 .entrySet()) {
-            Files.writeString(
-                    directory.resolve("feed.columns.csv"), "column,min,max,skew,null_share\n" + invalid.getKey());
+            Files.writeString(file, "column,min,max,skew,null_share\n" + invalid.getKey());
 
             assertThatIllegalArgumentException()
-                    .isThrownBy(() -> ColumnModel.readModels(List.of(DEVICE), directory))
+                    .isThrownBy(() -> ColumnModel.readModels(List.of(DEVICE), file))
                     .withMessageContaining(invalid.getValue());
         }
     }

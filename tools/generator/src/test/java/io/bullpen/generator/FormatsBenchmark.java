@@ -16,6 +16,7 @@ import io.bullpen.formats.RowEncoder;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.StreamModel;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.generator.options.TradeModel;
 import io.bullpen.plan.table.ColumnSource;
@@ -142,7 +143,7 @@ final class FormatsBenchmark {
                 1,
                 Schedule.ofPreloaded(2L * ROW_COUNT, Duration.ofSeconds(1)),
                 SymbolMix.of(SymbolMix.resizeNames(List.of(), 40_000)),
-                List.of(),
+                StreamModel.ONLY_TRADES,
                 Destination.of("trades", 1, Layout.SCATTERED, format),
                 TimeUnit.SECONDS.toNanos(1_800_000_000));
         ByteWriter records = new ByteWriter();

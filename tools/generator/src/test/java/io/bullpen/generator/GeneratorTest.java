@@ -263,7 +263,7 @@ class GeneratorTest {
 
     private Generator runGenerator(Sharding parallelism, LogAppender log, InstantSource clock) {
         Generator generator =
-                new Generator(createOptions(parallelism), () -> CompletableFuture.completedFuture(log), clock);
+                new Generator(List.of(createOptions(parallelism)), () -> CompletableFuture.completedFuture(log), clock);
         generator.getCompletion().join();
         return generator;
     }

@@ -37,6 +37,9 @@ class JoinSemanticsTest {
             LEFT ASOF | t.ts + INTERVAL '2' SECOND >= q.ts                                 | 1 30, 2 30, 3 50, 4 null, 5 30
             INNER     | q.ts BETWEEN t.ts - INTERVAL '1' SECOND AND t.ts + INTERVAL '2' SECOND | 1 10, 1 20, 1 30, 2 10, 2 20, 2 30, 3 50
             INNER     | q.ts > t.ts AND q.ts < t.ts + INTERVAL '2' SECOND                  | 1 10
+            INNER     | q.price <> 20                                                      | 1 10, 1 30, 2 10, 2 30, 3 50, 5 10, 5 30
+            INNER     | q.ts >= t.ts                                                       | 1 10, 1 20, 1 30, 2 20, 2 30, 3 50
+            INNER     | q.ts < t.ts                                                        | 2 10, 5 10, 5 20, 5 30
             LEFT      | q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' SECOND AND q.price > 10 * t.price | 1 null, 2 30, 3 null, 4 null, 5 null
             """)
     void joinsRowsWithEqualKeysInRange(String kind, String condition, String expected) {
@@ -95,6 +98,15 @@ class JoinSemanticsTest {
                 JOIN (SELECT * FROM TABLE(TUMBLE(TABLE quotes, DESCRIPTOR(ts), INTERVAL '3' SECOND))) q
                 ON t.symbol = q.symbol AND t.window_start = q.window_start AND t.window_end = q.window_end
                 """))).isEqualTo("1 10, 2 20, 2 30, 3 50");
+    }
+
+    @Test
+    void appliesTheWindowsOfALeftInputAfterAnAsOfJoin() {
+        assertThat(formatRows(createExecutor("""
+                SELECT SECOND(window_start), COUNT(*), SUM(q.price)
+                FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '6' SECOND) t
+                ASOF LEFT JOIN quotes q ON t.symbol = q.symbol AND t.ts > q.ts GROUP BY window_start, window_end
+                """))).isEqualTo("0 4 10, 6 1 30");
     }
 
     @Test

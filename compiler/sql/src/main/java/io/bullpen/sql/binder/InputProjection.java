@@ -27,13 +27,20 @@ final class InputProjection {
     /** The new column for each list of one expression per input. */
     private final Map<List<Expression>, ColumnReference> columnsByValues = new LinkedHashMap<>();
 
+    /** The window columns that get their values only after the join. */
+    private List<Expression> pendingBounds = List.of();
+
     InputProjection(BindingContext context) {
         this.context = context;
     }
 
-    /** Renames the columns of the stream {@code input}, which all become nullable if {@code outer}. */
-    static Relation renameColumns(BindingContext context, Relation input, boolean outer) {
+    /** Renames the columns of the stream {@code input}, except those of {@code pendingWindow}. They become nullable if {@code outer}. */
+    static Relation renameColumns(
+            BindingContext context, Relation input, boolean outer, @Nullable WindowColumns pendingWindow) {
         InputProjection projection = new InputProjection(context);
+        if (pendingWindow != null) {
+            projection.pendingBounds = List.of(pendingWindow.start(), pendingWindow.end());
+        }
         projection.addInput(input);
         if (outer) {
             projection.nullableFields.set(0, input.scope().fields().size());
@@ -112,7 +119,7 @@ final class InputProjection {
                     projectValues(times, nullable),
                     shift.arguments().getLast());
         }
-        return addColumn(values, nullable);
+        return pendingBounds.contains(values.getFirst()) ? values.getFirst() : addColumn(values, nullable);
     }
 
     private ColumnReference addColumn(List<Expression> values, boolean nullable) {

@@ -38,6 +38,10 @@ record Relation(
         return new Relation(node, newScope, eventTime, window);
     }
 
+    Relation withWindow(@Nullable WindowColumns newWindow) {
+        return new Relation(node, scope, eventTime, newWindow);
+    }
+
     Relation withFilter(@Nullable Expression predicate) {
         return predicate == null ? this : withNode(RankLimits.buildFilter(node, predicate));
     }

@@ -45,6 +45,9 @@ final class StreamJoinBinder {
     private final Input left;
     private final Input right;
 
+    /** The window table function of the left input of an ASOF join, which applies to the results. */
+    private final @Nullable WindowColumns pendingWindow;
+
     /** An input as it was bound, and as the condition sees it. */
     private record Input(Relation source, Relation renamed) {
         NameScope scope() {
@@ -66,12 +69,14 @@ final class StreamJoinBinder {
         this.join = join;
         asOf = context.isAsOfJoin(join);
         outer = join.getJoinType() == JoinType.LEFT;
-        left = prepareInput(join.getLeft(), leftInput, false);
+        WindowColumns window = leftInput.window();
+        pendingWindow = asOf && window != null && !window.grouped() && !window.isSession() ? window : null;
+        left = prepareInput(join.getLeft(), pendingWindow == null ? leftInput : leftInput.withWindow(null), false);
         right = prepareInput(join.getRight(), rightBinder.get(), outer);
         bounds = new TimeBounds(left.renamed(), right.renamed());
     }
 
-    /** An inner join whose own condition does not bound the times also takes bounds and keys from {@code where}. */
+    /** An inner join whose own condition does not bound the times also takes bounds, keys and filters from {@code where}. */
     static Relation bindJoin(
             BindingContext context,
             SqlJoin join,
@@ -101,7 +106,9 @@ final class StreamJoinBinder {
                     node,
                     "the branches of this UNION ALL have different windows; join each branch, and unite the results");
         }
-        return new Input(input, InputProjection.renameColumns(context, collectWindowRows(input, List.of()), nullable));
+        return new Input(
+                input,
+                InputProjection.renameColumns(context, collectWindowRows(input, List.of()), nullable, pendingWindow));
     }
 
     /** Makes the rows of a window table function window results, which the tasks of {@code keys} hold until the window ends. */
@@ -153,7 +160,13 @@ final class StreamJoinBinder {
     private void bindWhere(SqlNode where, ExpressionBinder binder) {
         for (SqlNode conjunct : SqlNodes.flattenCalls(where, SqlKind.AND)) {
             try {
-                Expressions.splitConjuncts(binder.bindCondition(conjunct)).forEach(this::tryAddBoundOrKey);
+                for (Expression term : Expressions.splitConjuncts(binder.bindCondition(conjunct))) {
+                    if (!tryAddBoundOrKey(term)
+                            && (left.determinesValue(term) || right.determinesValue(term))
+                            && !Expressions.canFail(term, Set.of())) {
+                        residuals.add(term);
+                    }
+                }
             } catch (QueryException error) {
                 // The column may be one of a later table in FROM.
                 if (error.getState() != SqlState.UNDEFINED_COLUMN) {
@@ -200,10 +213,11 @@ final class StreamJoinBinder {
     }
 
     private JoinRange bindRange() {
-        if (!bounds.isSufficient(asOf)) {
+        boolean requiresBounds = asOf || outer || leftKeys.isEmpty();
+        if (requiresBounds && !bounds.isSufficient(asOf)) {
             String message = asOf
                     ? "an ASOF JOIN must compare the event times of its inputs l and r; add l.%1$s >= r.%2$s"
-                    : "a join of streams l and r must bound their event times; add r.%2$s BETWEEN l.%1$s AND l.%1$s + INTERVAL '5' SECOND,"
+                    : "a LEFT JOIN of streams l and r, or a join without equal keys, must bound their event times; add r.%2$s BETWEEN l.%1$s AND l.%1$s + INTERVAL '5' SECOND,"
                             + " equate their window_end, use ASOF JOIN, or join a reference table";
             throw context.createUnsupportedError(
                     join.getRight(), message.formatted(left.describeTime(), right.describeTime()));
@@ -267,7 +281,12 @@ final class StreamJoinBinder {
     /** Returns a relation that has the event time and the window of the results. */
     private Relation deriveEventTime(JoinRange range) {
         if (range.upperNanos() <= 0) {
-            return left.renamed();
+            return pendingWindow == null ? left.renamed() : left.renamed().withWindow(pendingWindow);
+        }
+        if (pendingWindow != null) {
+            throw context.createUnsupportedError(
+                    join.getLeft(),
+                    "this join holds its left rows; name it in WITH, and apply the window to that name");
         }
         if (!asOf && !outer && range.lowerNanos() >= 0) {
             return right.renamed();

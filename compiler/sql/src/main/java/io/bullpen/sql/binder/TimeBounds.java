@@ -12,10 +12,10 @@ final class TimeBounds {
     private final Relation left;
     private final Relation right;
     private long lowerNanos = JoinRange.UNBOUNDED;
-    private long upperNanos = Long.MAX_VALUE;
+    private long upperNanos = JoinRange.UNBOUNDED_FOLLOWING;
 
     /** Is {@code upperNanos} as if no comparison were strict. A tolerance counts from it. */
-    private long inclusiveUpperNanos = Long.MAX_VALUE;
+    private long inclusiveUpperNanos = JoinRange.UNBOUNDED_FOLLOWING;
 
     TimeBounds(Relation left, Relation right) {
         this.left = left;
@@ -53,7 +53,7 @@ final class TimeBounds {
     }
 
     boolean isSufficient(boolean asOf) {
-        return upperNanos != Long.MAX_VALUE && (asOf || lowerNanos != JoinRange.UNBOUNDED);
+        return upperNanos != JoinRange.UNBOUNDED_FOLLOWING && (asOf || lowerNanos != JoinRange.UNBOUNDED);
     }
 
     JoinRange toRange(boolean asOf) {

@@ -8,16 +8,15 @@ import io.bullpen.benchmark.Report;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.common.CommandException;
-import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.generate.FeedArguments;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.option.TopologyOptions;
-import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Sharding;
+import io.bullpen.plan.table.StreamTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,9 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -51,13 +50,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
 
-    @Option(
-            names = "--workload",
-            paramLabel = "DIRECTORY",
-            description = "Holds schema.sql and a CSV file per reference table.")
-    private Path workloadDirectory = Installation.getWorkloadDirectory();
-
-    @Option(names = "--queries", paramLabel = "FILE", description = "The query file, relative to that directory.")
+    @Option(names = "--queries", paramLabel = "FILE", description = "The query file, relative to --workload.")
     private Path queryFile = Path.of("standard.sql");
 
     @Option(
@@ -103,7 +96,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--kill-worker",
             paramLabel = "AFTER",
-            description = "Send SIGKILL to one worker this long into a paced feed.")
+            description = "Send SIGKILL to an active worker this long into a paced feed.")
     private @Nullable Duration workerKillTime;
 
     @Option(
@@ -138,7 +131,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private TopologyOptions topology = new TopologyOptions();
 
-    @Option(names = "--generator-threads", paramLabel = "N", description = "Threads that create trades.")
+    @Option(names = "--generator-threads", paramLabel = "N", description = "Threads that write each stream.")
     private int generatorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     @Mixin
@@ -182,21 +175,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchmarkSettings readSettings() throws IOException {
-        List<ColumnModel> columns = Workload.readDirectory(workloadDirectory, queryFile, Map.of(), Map.of())
-                .readColumnModels(workloadDirectory);
-        FeedOptions feed =
-                feedArguments.buildOptions(Sharding.ofThreads(generatorThreadCount), workloadDirectory, columns);
-        Destination destination = feed.destination();
-        Map<String, String> streamOptions = new TreeMap<>(Map.of(
-                "topic",
-                destination.topic(),
-                "format",
-                destination.format().name().toLowerCase(Locale.ROOT)));
-        if (destination.layout() == Layout.KEYED) {
-            streamOptions.put(
-                    "partitioned-by",
-                    feed.findKeyColumn().map(key -> key.column().name()).orElse("symbol"));
-        }
+        SequencedMap<StreamTable, FeedOptions> feeds =
+                feedArguments.buildOptions(Sharding.ofThreads(generatorThreadCount));
         Map<String, String> queryOptions = new TreeMap<>();
         if (queryStart != null) {
             queryOptions.put("start", queryStart);
@@ -204,11 +184,17 @@ public final class BenchCommand implements Callable<Integer> {
         if (partitioning != null) {
             queryOptions.put("partitioning", partitioning);
         }
-        Duration defaultWarmUp =
-                Collections.min(List.of(feed.schedule().duration().dividedBy(3), MAX_DEFAULT_WARM_UP));
+        Workload workload = Workload.readDirectory(
+                feedArguments.getWorkloadDirectory(),
+                queryFile,
+                stream -> describeStream(Objects.requireNonNull(feeds.get(stream))),
+                queryOptions);
+        feeds.keySet().retainAll(workload.streams());
+        Duration duration = feeds.firstEntry().getValue().schedule().duration();
+        Duration defaultWarmUp = Collections.min(List.of(duration.dividedBy(3), MAX_DEFAULT_WARM_UP));
         return new BenchmarkSettings(
-                Workload.readDirectory(workloadDirectory, queryFile, streamOptions, queryOptions),
-                feed,
+                workload,
+                List.copyOf(feeds.values()),
                 Objects.requireNonNullElse(warmUp, defaultWarmUp),
                 sampledQueryCount,
                 keyFraction,
@@ -217,5 +203,18 @@ public final class BenchCommand implements Callable<Integer> {
                 memoryProbeTimes,
                 statementsByTime,
                 comparesStrategies);
+    }
+
+    /** Returns the options of the table that reads {@code feed}. */
+    private static Map<String, String> describeStream(FeedOptions feed) {
+        Destination destination = feed.destination();
+        Map<String, String> options = new TreeMap<>(Map.of(
+                "topic", destination.topic(), "format", destination.format().getSqlName()));
+        if (destination.layout() == Layout.KEYED) {
+            options.put(
+                    "partitioned-by",
+                    feed.findKeyColumn().map(key -> key.column().name()).orElse("symbol"));
+        }
+        return options;
     }
 }

@@ -90,7 +90,8 @@ public final class DemoCommand implements Callable<Integer> {
                 Destination.DEFAULT,
                 Sharding.ofThreads(1));
         Workload workload =
-                Workload.readDirectory(directory, Path.of("standard.sql"), Map.of(), Map.of("format", "json"));
-        return new BenchmarkSettings(workload, feed, Duration.ZERO, null, 1.0, null, null, List.of(), Map.of(), false);
+                Workload.readDirectory(directory, Path.of("standard.sql"), _ -> Map.of(), Map.of("format", "json"));
+        return new BenchmarkSettings(
+                workload, List.of(feed), Duration.ZERO, null, 1.0, null, null, List.of(), Map.of(), false);
     }
 }

@@ -21,7 +21,6 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Runs a benchmark on a cluster whose processes can be measured. */
@@ -32,9 +31,9 @@ final class LocalBenchmark {
             throws IOException, SQLException, InterruptedException {
         LocalStatus status = cluster.readStatus();
         var processes = new ClusterProcesses(
-                listProcesses(status, Role.WORKER),
-                listProcesses(status, Role.COORDINATOR),
-                listProcesses(status, Role.BROKER));
+                findProcesses(status, Role.WORKER),
+                List.copyOf(findProcesses(status, Role.COORDINATOR).values()),
+                List.copyOf(findProcesses(status, Role.BROKER).values()));
         try (var client = new ClusterClient(() -> connectToLeader(cluster))) {
             return new Benchmark(
                             readKafkaTarget(cluster.readTopology()),
@@ -61,11 +60,14 @@ final class LocalBenchmark {
         }
     }
 
-    private static List<ProcessHandle> listProcesses(LocalStatus status, Role role) {
-        return status.nodes().stream()
-                .filter(node -> node.role() == role)
-                .flatMap(node -> Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of).stream())
-                .toList();
+    private static Map<String, ProcessHandle> findProcesses(LocalStatus status, Role role) {
+        Map<String, ProcessHandle> processesById = new LinkedHashMap<>();
+        for (LocalStatus.Node node : status.nodes()) {
+            if (node.role() == role && node.pid() != null) {
+                ProcessHandle.of(node.pid()).ifPresent(process -> processesById.put(node.id(), process));
+            }
+        }
+        return processesById;
     }
 
     private static Map<String, Object> describeTopology(ClusterTopology topology) {

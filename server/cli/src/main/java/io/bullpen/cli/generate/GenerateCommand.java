@@ -1,6 +1,5 @@
 package io.bullpen.cli.generate;
 
-import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
         name = "generate",
         sortOptions = false,
         abbreviateSynopsis = true,
-        description = "Write synthetic trades to Kafka.")
+        description = "Write synthetic trades, or the streams of another workload, to Kafka.")
 public final class GenerateCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
@@ -32,7 +32,7 @@ public final class GenerateCommand implements Callable<Integer> {
     @Mixin
     private FeedArguments feed = new FeedArguments();
 
-    @Option(names = "--threads", paramLabel = "N", description = "Threads that create trades.")
+    @Option(names = "--threads", paramLabel = "N", description = "Threads that write each stream.")
     private int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     @Option(
@@ -46,22 +46,23 @@ public final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        FeedOptions options = feed.buildOptions(
-                new Sharding(instanceIndex, instanceCount, threadCount),
-                Installation.getWorkloadDirectory(),
-                List.of());
+        List<FeedOptions> streams =
+                List.copyOf(feed.buildOptions(new Sharding(instanceIndex, instanceCount, threadCount))
+                        .values());
         try (KafkaLogService log = kafka.connectLog()) {
-            Generator.createTopic(log, options.destination(), Map.of());
-            try (Generator generator = Generator.start(options, log::openAppender)) {
+            streams.forEach(stream -> Generator.createTopic(log, stream.destination(), Map.of()));
+            try (Generator generator = Generator.start(streams, log::openAppender)) {
                 generator.getCompletion().join();
                 command.commandLine()
                         .getOut()
                         .printf(
-                                "Wrote %,d trades from %s to %s to topic %s.%n",
+                                "Wrote %,d events from %s to %s to topic %s.%n",
                                 generator.getProgress().getTradeCount(),
                                 generator.getStart(),
                                 generator.getEnd(),
-                                options.destination().topic());
+                                streams.stream()
+                                        .map(stream -> stream.destination().topic())
+                                        .collect(Collectors.joining(", ")));
             }
         }
         return 0;

@@ -9,16 +9,18 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that determine when trades happen and when they are sent. */
 final class ScheduleOptions {
     private static final String BURST_SYNTAX = "AFTER:DURATION:RATE";
-    private static final String PAUSE_SYNTAX = "AFTER:DURATION:PARTITION[,PARTITION]";
+    private static final String PAUSE_SYNTAX = "AFTER:DURATION:STREAM|PARTITION[,...]";
 
-    @Option(names = "--rate", paramLabel = "N", description = "Trades per second.")
+    @Option(names = "--rate", paramLabel = "N", description = "Events per second, of all streams together.")
     private long rate = Schedule.DEFAULT_RATE;
 
     @Option(
@@ -46,7 +48,7 @@ final class ScheduleOptions {
     @Option(
             names = "--pause",
             paramLabel = PAUSE_SYNTAX,
-            description = "Hold back partitions for a time, as in 5s:10s:0,1.")
+            description = "Hold back streams or partitions for a time, as in 5s:10s:trades or 5s:10s:0,1.")
     private @Nullable List<String> pauses;
 
     @Option(
@@ -73,14 +75,15 @@ final class ScheduleOptions {
             description = "The table's lateness, by which heartbeats trail.")
     private Duration allowedLateness = Disorder.DEFAULT.allowedLateness();
 
-    Schedule buildSchedule() {
+    /** {@code partitionsByName} resolves an element of the list in a pause. */
+    Schedule buildSchedule(Function<String, IntStream> partitionsByName) {
         return new Schedule(
                 rate,
                 duration,
                 !preload,
                 start,
                 Tuples.parseTuples(bursts, BURST_SYNTAX, List.of(), ScheduleOptions::parseBurst),
-                Tuples.parseTuples(pauses, PAUSE_SYNTAX, List.of(), ScheduleOptions::parsePause));
+                Tuples.parseTuples(pauses, PAUSE_SYNTAX, List.of(), fields -> parsePause(fields, partitionsByName)));
     }
 
     Disorder buildDisorder() {
@@ -91,9 +94,11 @@ final class ScheduleOptions {
         return new Schedule.Burst(parseDuration(fields[0]), parseDuration(fields[1]), Long.parseLong(fields[2]));
     }
 
-    private static Schedule.Pause parsePause(String[] fields) {
-        Set<Integer> partitions =
-                Arrays.stream(fields[2].split(",")).map(Integer::valueOf).collect(Collectors.toSet());
+    private static Schedule.Pause parsePause(String[] fields, Function<String, IntStream> partitionsByName) {
+        Set<Integer> partitions = Arrays.stream(fields[2].split(","))
+                .flatMapToInt(partitionsByName)
+                .boxed()
+                .collect(Collectors.toSet());
         return new Schedule.Pause(parseDuration(fields[0]), parseDuration(fields[1]), partitions);
     }
 }

@@ -75,10 +75,10 @@ final class RecordedRun {
         this.sandbox = sandbox;
         Path directory = Installation.getWorkloadDirectory();
         workload = Workload.readDirectory(
-                directory, options.queryFile, buildStreamOptions(options), Map.of("start", "latest"));
+                directory, options.queryFile, _ -> buildStreamOptions(options), Map.of("start", "latest"));
         symbols = SymbolMix.resizeNames(SymbolMix.readNames(directory.resolve("symbols.csv")), options.symbolCount);
-        destination =
-                Destination.of(workload.stream().topic(), options.partitionCount, Layout.SCATTERED, DataFormat.AVRO);
+        destination = Destination.of(
+                workload.streams().getFirst().topic(), options.partitionCount, Layout.SCATTERED, DataFormat.AVRO);
         random = new SplittableRandom(options.seed);
     }
 
@@ -111,7 +111,7 @@ final class RecordedRun {
                         .streams()
                         .values()) {
                     new ClusterClient(() -> connection)
-                            .advanceWatermark(stream.table(), end.plus(FINAL_WATERMARK_LEAD));
+                            .advanceWatermarks(List.of(stream.table()), end.plus(FINAL_WATERMARK_LEAD));
                 }
             }
             observer.awaitCommittedTime(end.plus(FINAL_WATERMARK_LEAD));

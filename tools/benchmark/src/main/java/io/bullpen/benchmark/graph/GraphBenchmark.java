@@ -4,10 +4,10 @@ import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.generator.MemoryFeed;
-import io.bullpen.generator.options.ColumnModel;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.StreamModel;
 import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -66,14 +66,18 @@ public final class GraphBenchmark {
         Workload files = Workload.readDirectory(
                 settings.directory(),
                 settings.queryFile(),
-                Map.of("format", "avro"),
+                _ -> Map.of("format", "avro"),
                 settings.partitioning() == null ? Map.of() : Map.of("partitioning", settings.partitioning()));
-        List<ColumnModel> columns = files.readColumnModels(settings.directory());
+        if (files.streams().size() > 1) {
+            throw new IllegalArgumentException("%s reads %d streams, and bench-graph supports one; use bench"
+                    .formatted(settings.queryFile(), files.streams().size()));
+        }
+        StreamModel stream = StreamModel.readModel(files.streams().getFirst(), files.streams(), settings.directory());
         PlannedWorkload tables = PlannedWorkload.loadTables(files);
         FeedSample sample = FeedSample.sampleFeed(
                 tables.stream(),
                 tables.referenceRows(),
-                createFeed(columns, settings.seed() + 1),
+                createFeed(stream, settings.seed() + 1),
                 settings.taskCount(),
                 (double) settings.rate());
         PlannedWorkload workload = tables.planQueries(
@@ -87,7 +91,7 @@ public final class GraphBenchmark {
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
         GraphTasks tasks = new GraphTasks(workload, choices, settings.taskCount(), toTimeNanos(0));
-        runSteps(workload, tasks, createFeed(columns, settings.seed()))
+        runSteps(workload, tasks, createFeed(stream, settings.seed()))
                 .printReport(out, (double) settings.rate() * settings.measuredSeconds());
         MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
         memory.gc();
@@ -113,13 +117,13 @@ public final class GraphBenchmark {
         return new SymbolMix(names, SymbolMix.DEFAULT_ZIPF_EXPONENT, settings.hotShare(), Duration.ZERO);
     }
 
-    private MemoryFeed createFeed(List<ColumnModel> columns, long feedSeed) throws IOException {
-        SymbolMix symbols = columns.isEmpty() ? readSymbols() : SymbolMix.UNUSED;
+    private MemoryFeed createFeed(StreamModel stream, long feedSeed) throws IOException {
+        SymbolMix symbols = stream.kind().hasSymbol() ? readSymbols() : SymbolMix.UNUSED;
         return new MemoryFeed(
                 feedSeed,
                 Schedule.ofPreloaded(settings.rate(), getDuration()),
                 symbols,
-                columns,
+                stream,
                 Destination.of(
                         Destination.DEFAULT.topic(),
                         Destination.DEFAULT.partitionCount(),

@@ -59,7 +59,7 @@ record PlannedWorkload(
                                 Objects.requireNonNull(workload.referenceFiles().get(table.name()))));
             }
         }
-        return new PlannedWorkload(workload.stream(), List.of(), Set.of(), referenceRows);
+        return new PlannedWorkload(workload.streams().getFirst(), List.of(), Set.of(), referenceRows);
     }
 
     /** Plans the queries of {@code workload}. {@code startNanosById} returns the start of the query at an index. */

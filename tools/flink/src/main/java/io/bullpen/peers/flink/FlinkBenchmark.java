@@ -50,7 +50,7 @@ public final class FlinkBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Map<String, String> queries = JobPlanner.readQueries(settings.queryFile);
+        Map<String, String> queries = WorkloadTranslator.readQueries(settings.queryFile);
         if (settings.sink == Settings.Sink.KAFKA) {
             createTopics(queries.keySet());
         }

@@ -11,8 +11,8 @@ final class Settings {
     @Option(names = "--queries", required = true)
     Path queryFile;
 
-    @Option(names = "--symbols", required = true)
-    Path symbolFile;
+    @Option(names = "--workload", required = true)
+    Path workloadDirectory;
 
     @Option(names = "--kafka", required = true)
     String kafkaAddresses;

@@ -1,2 +1,2 @@
-/** Measures Apache Flink on the trade workloads. {@code scripts/compare-flink} builds and starts it. */
+/** Measures Apache Flink on the bundled workloads. {@code scripts/compare-flink} builds and starts it. */
 package io.bullpen.peers.flink;

@@ -21,7 +21,6 @@ import org.apache.commons.csv.CSVRecord;
  * @param skew the density at {@code min + x} is proportional to (1 + x) ^ -skew, so 0 is uniform
  */
 public record ColumnModel(Column column, double min, double max, double skew, double nullShare) {
-    private static final String FILE_NAME = "feed.columns.csv";
     private static final CSVFormat FILE_FORMAT =
             CSVFormat.DEFAULT.builder().setHeader().get();
     private static final double MAX_STRING_COUNT = 1e6;
@@ -37,11 +36,10 @@ public record ColumnModel(Column column, double min, double max, double skew, do
         Ranges.checkRange("null_share of " + column.name(), nullShare, 0.0, column.nullable() ? 1.0 : 0.0);
     }
 
-    /** Returns a model per column: the one in the workload's {@value #FILE_NAME}, or else the default for its type. */
-    public static List<ColumnModel> readModels(List<Column> columns, Path workloadDirectory) throws IOException {
+    /** Returns a model per column: the one in the optional {@code file}, or else the default for its type. */
+    public static List<ColumnModel> readModels(List<Column> columns, Path file) throws IOException {
         Map<String, ColumnModel> models = new LinkedHashMap<>();
         columns.forEach(column -> models.put(column.name(), createDefault(column)));
-        Path file = workloadDirectory.resolve(FILE_NAME);
         if (Files.exists(file)) {
             try (CSVParser parser = CSVParser.parse(file, StandardCharsets.UTF_8, FILE_FORMAT)) {
                 for (CSVRecord record : parser) {

@@ -1,12 +1,10 @@
 package io.bullpen.generator.options;
 
-import java.util.List;
 import java.util.Optional;
 
 /**
- * Everything that determines a feed. Instances of one feed differ only in {@code parallelism}.
- *
- * @param columns the columns that replace those of a trade, or an empty list for trades
+ * Everything that determines one stream of a feed. Instances differ only in {@code parallelism}, and streams only in
+ * {@code stream}, their topic and their pauses.
  */
 public record FeedOptions(
         long seed,
@@ -16,7 +14,7 @@ public record FeedOptions(
         Disorder disorder,
         Destination destination,
         Sharding parallelism,
-        List<ColumnModel> columns) {
+        StreamModel stream) {
     public FeedOptions(
             long seed,
             Schedule schedule,
@@ -25,17 +23,16 @@ public record FeedOptions(
             Disorder disorder,
             Destination destination,
             Sharding parallelism) {
-        this(seed, schedule, symbols, trades, disorder, destination, parallelism, List.of());
+        this(seed, schedule, symbols, trades, disorder, destination, parallelism, StreamModel.ONLY_TRADES);
     }
 
     public FeedOptions {
-        columns = List.copyOf(columns);
-        if (!columns.isEmpty() && destination.layout() == Layout.BY_VENUE) {
+        if (!stream.kind().hasSymbol() && destination.layout() == Layout.BY_VENUE) {
             throw new IllegalArgumentException(
-                    "The layout by-venue needs the columns of the trades table; use scattered, keyed or uneven");
+                    "The layout by-venue needs the columns of trades or quotes; use scattered, keyed or uneven");
         }
-        if (!columns.isEmpty()
-                && columns.stream().noneMatch(ColumnModel::canBeKey)
+        if (!stream.kind().hasSymbol()
+                && stream.columns().stream().noneMatch(ColumnModel::canBeKey)
                 && (destination.layout() == Layout.KEYED
                         || !symbols.hotInterval().isZero())) {
             throw new IllegalArgumentException(
@@ -56,6 +53,6 @@ public record FeedOptions(
 
     /** Returns the column that takes the role of the symbol, unless this is a feed of trades or no column can. */
     public Optional<ColumnModel> findKeyColumn() {
-        return columns.stream().filter(ColumnModel::canBeKey).findFirst();
+        return stream.columns().stream().filter(ColumnModel::canBeKey).findFirst();
     }
 }

@@ -7,13 +7,18 @@ import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link StreamJoinNode} by looking up the right rows of each left row. */
@@ -28,8 +33,9 @@ final class RowJoin implements RowSource {
     private final @Nullable Object[] nulls;
 
     /** The left rows that may have further results, in event order. */
-    private final List<EventRow> leftRows = new ArrayList<>();
+    private final Deque<LeftRow> leftRows = new ArrayDeque<>();
 
+    private final Map<List<@Nullable Object>, Deque<LeftRow>> leftRowsByKey = new HashMap<>();
     private final Map<List<@Nullable Object>, NavigableMap<Long, List<EventRow>>> rightRowsByKeyAndTime =
             new HashMap<>();
 
@@ -37,6 +43,10 @@ final class RowJoin implements RowSource {
     private final Deque<EventRow> recentRightRows = new ArrayDeque<>();
 
     private long previousWatermarkNanos = Long.MIN_VALUE;
+    private long leftRowCount;
+
+    /** {@code index} is the row's position in the order of the left input. */
+    private record LeftRow(long index, EventRow row) {}
 
     RowJoin(StreamJoinNode node, RowSource left, RowSource right) {
         this.node = node;
@@ -52,7 +62,14 @@ final class RowJoin implements RowSource {
     @Override
     public RowOutput produceRows(Map<String, List<EventRow>> rowsByStream, long watermarkNanos) {
         RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>());
-        leftRows.addAll(evaluateKeys(leftKeys, left.produceRows(rowsByStream, watermarkNanos), output));
+        SortedSet<LeftRow> affectedRows = new TreeSet<>(Comparator.comparingLong(LeftRow::index));
+        for (EventRow row : evaluateKeys(leftKeys, left.produceRows(rowsByStream, watermarkNanos), output)) {
+            LeftRow added = new LeftRow(leftRowCount++, row);
+            leftRows.add(added);
+            leftRowsByKey.computeIfAbsent(row.key(), _ -> new ArrayDeque<>()).add(added);
+            affectedRows.add(added);
+        }
+        Set<List<@Nullable Object>> newRightKeys = new HashSet<>();
         for (EventRow row : evaluateKeys(rightKeys, right.produceRows(rowsByStream, watermarkNanos), output)) {
             if (!row.key().contains(null)) {
                 rightRowsByKeyAndTime
@@ -60,17 +77,28 @@ final class RowJoin implements RowSource {
                         .computeIfAbsent(row.timeNanos(), _ -> new ArrayList<>())
                         .add(row);
                 recentRightRows.add(row);
+                newRightKeys.add(row.key());
             }
         }
-        Predicate<EventRow> isComplete = row -> shiftTime(row.timeNanos(), range.getDelayNanos()) < watermarkNanos;
-        for (EventRow row : leftRows) {
-            if (!range.asOf() && !node.outer()) {
-                addNewPairs(row, output);
-            } else if (isComplete.test(row)) {
-                addAllResults(row, output);
+        boolean emitsPairsAtOnce = !range.asOf() && !node.outer();
+        if (emitsPairsAtOnce) {
+            newRightKeys.stream()
+                    .map(leftRowsByKey::get)
+                    .filter(Objects::nonNull)
+                    .forEach(affectedRows::addAll);
+            affectedRows.forEach(affected -> addNewPairs(affected.row(), output));
+        }
+        while (!leftRows.isEmpty()
+                && shiftTime(leftRows.getFirst().row().timeNanos(), range.getDelayNanos()) < watermarkNanos) {
+            EventRow complete = leftRows.removeFirst().row();
+            leftRowsByKey.computeIfPresent(complete.key(), (_, rows) -> {
+                rows.removeFirst();
+                return rows.isEmpty() ? null : rows;
+            });
+            if (!emitsPairsAtOnce) {
+                addAllResults(complete, output);
             }
         }
-        leftRows.removeIf(isComplete);
         discardRightRows(shiftTime(watermarkNanos, -range.getDelayNanos()));
         previousWatermarkNanos = watermarkNanos;
         output.sortByTime();
