@@ -14,9 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ final class RowJoin implements RowSource {
     @Override
     public RowOutput produceRows(Map<String, List<EventRow>> rowsByStream, long watermarkNanos) {
         RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>());
-        SortedSet<LeftRow> affectedRows = new TreeSet<>(Comparator.comparingLong(LeftRow::index));
+        NavigableSet<LeftRow> affectedRows = new TreeSet<>(Comparator.comparingLong(LeftRow::index));
         for (EventRow row : evaluateKeys(leftKeys, left.produceRows(rowsByStream, watermarkNanos), output)) {
             LeftRow added = new LeftRow(leftRowCount++, row);
             leftRows.add(added);
