@@ -1,5 +1,7 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.SaturatingMath;
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -39,7 +41,7 @@ public final class RequiredHistory {
                                 .map(WindowGrid::new)
                                 .mapToLong(WindowGrid::computeMaxLengthNanos),
                         plan.listNodes().stream().mapToLong(RequiredHistory::boundFrames))
-                .reduce(0, RequiredHistory::addBounds);
+                .reduce(0, SaturatingMath::addSaturated);
     }
 
     /** Bounds the time from the first row of a key of {@code over} to its last. */
@@ -89,7 +91,7 @@ public final class RequiredHistory {
         }
         if (function == ScalarFunction.DATE_TRUNC) {
             return findUnitDuration(arguments.getFirst())
-                    .map(unit -> addBounds(unit.toNanos(), boundSpan(arguments.getLast(), input)))
+                    .map(unit -> addSaturated(unit.toNanos(), boundSpan(arguments.getLast(), input)))
                     .orElse(UNBOUNDED);
         }
         boolean shifted = (function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
@@ -115,7 +117,7 @@ public final class RequiredHistory {
                         : UNBOUNDED;
             case SessionAggregateNode sessions -> sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
             case RowTopNNode topN ->
-                addBounds(
+                addSaturated(
                         new WindowGrid(topN.window()).computeMaxLengthNanos(),
                         topN.windowStart().name().equals(name)
                                         || topN.windowEnd().name().equals(name)
@@ -127,7 +129,4 @@ public final class RequiredHistory {
         };
     }
 
-    private static long addBounds(long left, long right) {
-        return left + Math.min(right, UNBOUNDED - left);
-    }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -117,7 +118,7 @@ final class ArrivalCheck {
     }
 
     private long addSkew(long timeNanos) {
-        return Math.min(timeNanos, Long.MAX_VALUE - maxSkewNanos) + maxSkewNanos;
+        return addSaturated(timeNanos, maxSkewNanos);
     }
 
     private static String describeRejection(ArrivalBound bound) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.data.Position;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -74,7 +75,4 @@ final class SpanBudget {
         observedStep = step;
     }
 
-    private static long addSaturated(long timeNanos, long spanNanos) {
-        return timeNanos < Long.MAX_VALUE - spanNanos ? timeNanos + spanNanos : Long.MAX_VALUE;
-    }
 }

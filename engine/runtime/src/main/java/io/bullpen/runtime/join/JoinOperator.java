@@ -1,5 +1,6 @@
 package io.bullpen.runtime.join;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import static io.bullpen.runtime.join.PendingKeys.NEVER;
 import static io.bullpen.runtime.join.RowStore.NONE;
 
@@ -81,11 +82,6 @@ public final class JoinOperator implements StatefulOperator {
         output = new JoinOutput(plan, keyTable, left, right, input.getPool(), downstream);
     }
 
-    static long addSaturated(long first, long second) {
-        return second > 0
-                ? Math.min(first, Long.MAX_VALUE - second) + second
-                : Math.max(first, Long.MIN_VALUE - second) + second;
-    }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.join;
 
+import io.bullpen.data.SaturatingMath;
 import static io.bullpen.runtime.join.RowStore.NONE;
 
 import io.bullpen.data.QueryException;
@@ -179,7 +180,7 @@ final class JoinOutput {
         gatherRightRows(right.getVector(PhysicalOperator.TIME), result);
         long[] words = result.getWords();
         for (int i = 0; i < count; i++) {
-            words[i] = JoinOperator.addSaturated(left.getTime(leftRows[i]), -words[i]);
+            words[i] = SaturatingMath.addSaturated(left.getTime(leftRows[i]), -words[i]);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
@@ -55,14 +56,11 @@ final class PreviewSteps {
             return Optional.empty();
         }
         Position start = Position.atTime(Math.max(timeNanos, startNanos));
-        timeNanos = Math.min(watermarkNanos, addSaturating(firstNanos, maxStepNanos));
+        timeNanos = Math.min(watermarkNanos, addSaturated(firstNanos, maxStepNanos));
         if (nextRowNanos < timeNanos) {
-            drainedNanos = addSaturating(timeNanos, windowSpanNanos);
+            drainedNanos = addSaturated(timeNanos, windowSpanNanos);
         }
         return Optional.of(new Step(start, Position.atTime(timeNanos), false));
     }
 
-    private static long addSaturating(long nanos, long durationNanos) {
-        return Math.min(nanos, Long.MAX_VALUE - durationNanos) + durationNanos;
-    }
 }

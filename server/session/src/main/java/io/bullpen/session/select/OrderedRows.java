@@ -1,5 +1,6 @@
 package io.bullpen.session.select;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.select.RowComparator.KeyedRow;
@@ -23,8 +24,7 @@ public final class OrderedRows implements ResultCursor<List<@Nullable Object>> {
     public OrderedRows(BoundedQuery query, ResultCursor<List<@Nullable Object>> source) {
         this.query = query;
         this.source = source;
-        this.endIndex = query.offset()
-                + Math.min(Objects.requireNonNullElse(query.limit(), Long.MAX_VALUE), Long.MAX_VALUE - query.offset());
+        this.endIndex = addSaturated(query.offset(), Objects.requireNonNullElse(query.limit(), Long.MAX_VALUE));
     }
 
     @Override
