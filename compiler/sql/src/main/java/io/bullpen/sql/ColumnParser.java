@@ -121,7 +121,8 @@ final class ColumnParser {
                 ? readRowFields()
                 : cursor.tryConsume("array")
                         ? readArrayElement(keyword)
-                        : List.of(new Leaf("", List.of(), TypeParser.readType(cursor), true, false));
+                        : List.of(new Leaf(
+                                "", List.of(), TypeParser.readType(cursor), /* nullable= */ true, /* length= */ false));
         depth--;
         return leaves;
     }
@@ -154,7 +155,12 @@ final class ColumnParser {
         }
         cursor.expectTokens(">");
         return Stream.concat(
-                        Stream.of(new Leaf(ColumnSource.ArrayLength.NAME_SUFFIX, List.of(), SqlType.INT, true, true)),
+                        Stream.of(new Leaf(
+                                ColumnSource.ArrayLength.NAME_SUFFIX,
+                                List.of(),
+                                SqlType.INT,
+                                /* nullable= */ true,
+                                /* length= */ true)),
                         element.stream()
                                 .map(leaf -> leaf.addPrefix(
                                         ColumnSource.ArrayLength.ELEMENT_SUFFIX, List.of(new PathStep.EachElement()))))

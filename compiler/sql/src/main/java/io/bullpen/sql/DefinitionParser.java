@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.sql.Statement.OnExisting;
 import io.bullpen.sql.lexer.Timestamps;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
@@ -51,16 +52,23 @@ final class DefinitionParser {
         return new Statement.CreateUser(user.name(), password, Objects.requireNonNullElse(user.administrator(), false));
     }
 
+    private OnExisting readOnExisting(boolean orReplace) {
+        if (orReplace) {
+            return OnExisting.REPLACE;
+        }
+        return cursor.tryConsume("if", "not", "exists") ? OnExisting.SKIP : OnExisting.FAIL;
+    }
+
     private Statement readCreateView(boolean orReplace) {
-        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        OnExisting onExisting = readOnExisting(orReplace);
         String name = readNewName().value();
         List<String> columnNames = data.readColumnNames();
         cursor.expectTokens("as");
-        return new Statement.CreateView(name, columnNames, data.readQuery(), orReplace, ifNotExists);
+        return new Statement.CreateView(name, columnNames, data.readQuery(), onExisting);
     }
 
     private Statement readCreateFunction(boolean orReplace) {
-        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        OnExisting onExisting = readOnExisting(orReplace);
         String name = readNewName().value();
         Map<String, Column> parameters = new LinkedHashMap<>();
         if (!cursor.tryConsume("(", ")")) {
@@ -78,16 +86,16 @@ final class DefinitionParser {
             }
         }
         return new Statement.CreateFunction(
-                name, List.copyOf(parameters.values()), resultType, data.readFragment(), orReplace, ifNotExists);
+                name, List.copyOf(parameters.values()), resultType, data.readFragment(), onExisting);
     }
 
     private Statement.CreateQuery readCreateQuery(boolean orReplace) {
         cursor.expectTokens("query");
-        boolean ifNotExists = !orReplace && cursor.tryConsume("if", "not", "exists");
+        OnExisting onExisting = readOnExisting(orReplace);
         String name = readNewName().value();
         QueryOptions options = QueryOptions.readOptions(cursor);
         cursor.expectTokens("as");
-        return new Statement.CreateQuery(name, options, data.readQuery(), orReplace, ifNotExists);
+        return new Statement.CreateQuery(name, options, data.readQuery(), onExisting);
     }
 
     Statement readDrop() {

@@ -13,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. Queries and expressions remain text, because their meaning depends on the catalog. */
 public sealed interface Statement {
+    /** What a {@code CREATE} does if an object of its kind has its name. */
+    enum OnExisting {
+        FAIL,
+        /** {@code IF NOT EXISTS} */
+        SKIP,
+        /** {@code OR REPLACE} */
+        REPLACE
+    }
+
     /** The kinds of named objects. */
     enum ObjectKind {
         TABLE,
@@ -60,17 +69,15 @@ public sealed interface Statement {
     sealed interface CreateDefinition extends Statement {
         String name();
 
-        boolean orReplace();
-
-        boolean ifNotExists();
+        OnExisting onExisting();
 
         /** Returns this statement with OR REPLACE, and without IF NOT EXISTS. */
         default CreateDefinition toReplacement() {
             return switch (this) {
-                case CreateView view -> new CreateView(name(), view.columnNames(), view.query(), true, false);
+                case CreateView view -> new CreateView(name(), view.columnNames(), view.query(), OnExisting.REPLACE);
                 case CreateFunction function ->
                     new CreateFunction(
-                            name(), function.parameters(), function.resultType(), function.body(), true, false);
+                            name(), function.parameters(), function.resultType(), function.body(), OnExisting.REPLACE);
             };
         }
 
@@ -80,22 +87,16 @@ public sealed interface Statement {
     }
 
     /** Creates a view. Empty {@code columnNames} mean those of the query. */
-    record CreateView(String name, List<String> columnNames, SqlText query, boolean orReplace, boolean ifNotExists)
+    record CreateView(String name, List<String> columnNames, SqlText query, OnExisting onExisting)
             implements CreateDefinition {}
 
     /** Creates a function. A null {@code resultType} means that of the body. */
     record CreateFunction(
-            String name,
-            List<Column> parameters,
-            @Nullable SqlType resultType,
-            SqlText body,
-            boolean orReplace,
-            boolean ifNotExists)
+            String name, List<Column> parameters, @Nullable SqlType resultType, SqlText body, OnExisting onExisting)
             implements CreateDefinition {}
 
     /** Creates a standing query. */
-    record CreateQuery(String name, QueryOptions options, SqlText query, boolean orReplace, boolean ifNotExists)
-            implements Statement {}
+    record CreateQuery(String name, QueryOptions options, SqlText query, OnExisting onExisting) implements Statement {}
 
     /**
      * Drops an object.

@@ -11,6 +11,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.sql.Statement.OnExisting;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -82,7 +83,7 @@ class StatementParserTest {
                 statement.options().written());
         assertThat(statement)
                 .isEqualTo(new Statement.CreateQuery(
-                        "q", options, new SqlText("SELECT 1", sql.indexOf("SELECT")), true, false));
+                        "q", options, new SqlText("SELECT 1", sql.indexOf("SELECT")), OnExisting.REPLACE));
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.Statement.OnExisting;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -124,7 +125,7 @@ public final class CatalogEditor {
     public CompletableFuture<Integer> createQueries(
             List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
         CompletableFuture<Integer> creation = enqueueStatement(user, notices, context -> {
-            if (statements.getFirst().orReplace()) {
+            if (statements.getFirst().onExisting() == OnExisting.REPLACE) {
                 user.checkOwner(context.catalog(), statements.getFirst().name());
             }
             return new QueryCreation(context, user, sampler, this::getTail, groups).createQueries(statements);

@@ -152,7 +152,10 @@ public final class SlicePlanner {
                         (ColumnReference) join.keys().getFirst(),
                         rows.slicing().keys(),
                         rows.slicing().taskWeights());
-                addSliced(node, new SlicedRows(slicing, join.placement(), false, false));
+                addSliced(
+                        node,
+                        new SlicedRows(
+                                slicing, join.placement(), /* acceptsOver= */ false, /* hasBoundaries= */ false));
                 return;
             }
             var order = node.operator() instanceof PhysicalOperator.Join join
@@ -261,7 +264,13 @@ public final class SlicePlanner {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> {
                     if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over.calls()))) {
-                        addSliced(node, new SlicedRows(rows.slicing(), over.placement(), false, true));
+                        addSliced(
+                                node,
+                                new SlicedRows(
+                                        rows.slicing(),
+                                        over.placement(),
+                                        /* acceptsOver= */ false,
+                                        /* hasBoundaries= */ true));
                     } else {
                         addAfterExchange(
                                 node,

@@ -1,7 +1,8 @@
 package io.bullpen.plan.logical;
 
-import io.bullpen.data.SaturatingMath;
 import static io.bullpen.data.SaturatingMath.addSaturated;
+
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -128,5 +129,4 @@ public final class RequiredHistory {
                 boundColumnSpan(name, node.getInputs().getFirst());
         };
     }
-
 }

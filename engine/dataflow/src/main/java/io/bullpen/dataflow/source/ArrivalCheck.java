@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.source;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.step;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.data.Position;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -74,5 +75,4 @@ final class SpanBudget {
         rowSpanNanos = silent ? MIN_SPAN_NANOS : maxSpanNanos;
         observedStep = step;
     }
-
 }

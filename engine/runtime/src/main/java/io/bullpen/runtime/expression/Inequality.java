@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 record Inequality(boolean greater, boolean inclusive) {
     static @Nullable Inequality find(ScalarFunction function) {
         return switch (function) {
-            case LESS -> new Inequality(false, false);
-            case LESS_OR_EQUAL -> new Inequality(false, true);
-            case GREATER -> new Inequality(true, false);
-            case GREATER_OR_EQUAL -> new Inequality(true, true);
+            case LESS -> new Inequality(/* greater= */ false, /* inclusive= */ false);
+            case LESS_OR_EQUAL -> new Inequality(/* greater= */ false, /* inclusive= */ true);
+            case GREATER -> new Inequality(/* greater= */ true, /* inclusive= */ false);
+            case GREATER_OR_EQUAL -> new Inequality(/* greater= */ true, /* inclusive= */ true);
             default -> null;
         };
     }

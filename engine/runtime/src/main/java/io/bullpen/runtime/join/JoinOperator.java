@@ -82,7 +82,6 @@ public final class JoinOperator implements StatefulOperator {
         output = new JoinOutput(plan, keyTable, left, right, input.getPool(), downstream);
     }
 
-
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
         return output.bindColumn(column);

@@ -1,9 +1,9 @@
 package io.bullpen.runtime.join;
 
-import io.bullpen.data.SaturatingMath;
 import static io.bullpen.runtime.join.RowStore.NONE;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;

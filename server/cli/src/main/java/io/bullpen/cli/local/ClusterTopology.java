@@ -56,7 +56,16 @@ public record ClusterTopology(
     /** Returns the defaults of a cluster whose data will be deleted, so it need not sync. */
     public static ClusterTopology createTemporary(int basePort) {
         return new ClusterTopology(
-                createDefault().workerCount(), 1, 1, null, basePort, null, null, false, false, ClusterAccess.DEFAULT);
+                createDefault().workerCount(),
+                1,
+                1,
+                null,
+                basePort,
+                null,
+                null,
+                /* sync= */ false,
+                /* pinWorkers= */ false,
+                ClusterAccess.DEFAULT);
     }
 
     public int resolveThreadCount() {

@@ -22,6 +22,7 @@ import io.bullpen.planner.PlanningContext;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.sql.Statement.OnExisting;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,11 +68,11 @@ public final class QueryCreation {
     public CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements) {
         Statement.CreateQuery first = statements.getFirst();
         Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), first.name());
-        if (existing.isPresent() && first.ifNotExists()) {
+        if (existing.isPresent() && first.onExisting() == OnExisting.SKIP) {
             return context.skipStatement("query \"%s\" already exists".formatted(first.name()))
                     .thenApply(_ -> 1);
         }
-        if (existing.isPresent() && first.orReplace()) {
+        if (existing.isPresent() && first.onExisting() == OnExisting.REPLACE) {
             return replaceQuery(first, existing.get()).thenApply(_ -> 1);
         }
         CompletableFuture<Boolean> open = tryAddQuery(first);

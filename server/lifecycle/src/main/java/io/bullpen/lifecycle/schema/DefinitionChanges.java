@@ -12,6 +12,7 @@ import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.sql.Statement.OnExisting;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.Collection;
 import java.util.List;
@@ -29,10 +30,10 @@ public record DefinitionChanges(ChangeContext context, SessionUser actor) {
     public CompletableFuture<Catalog> createDefinition(Statement.CreateDefinition statement) {
         Catalog catalog = context.catalog();
         Optional<Definition> existing = CatalogLookup.findDefinition(catalog, statement.getKind(), statement.name());
-        if (existing.isPresent() && statement.ifNotExists()) {
+        if (existing.isPresent() && statement.onExisting() == OnExisting.SKIP) {
             return context.skipStatement(statement.getKind().formatName(statement.name()) + " already exists");
         }
-        if (existing.isEmpty() || !statement.orReplace()) {
+        if (existing.isEmpty() || statement.onExisting() != OnExisting.REPLACE) {
             CatalogLookup.checkNameIsFree(catalog, statement.name());
         }
         existing.ifPresent(this::checkOwner);

@@ -52,8 +52,7 @@ final class QueryDiff {
                 declared.name(),
                 declared.options().withWritten(written),
                 declared.query(),
-                /* orReplace= */ true,
-                /* ifNotExists= */ false);
+                Statement.OnExisting.REPLACE);
         return Optional.of(new Change(
                 Change.Action.REPLACE,
                 Statement.ObjectKind.QUERY,

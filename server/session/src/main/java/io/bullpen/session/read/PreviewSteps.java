@@ -1,6 +1,7 @@
 package io.bullpen.session.read;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
@@ -62,5 +63,4 @@ final class PreviewSteps {
         }
         return Optional.of(new Step(start, Position.atTime(timeNanos), false));
     }
-
 }

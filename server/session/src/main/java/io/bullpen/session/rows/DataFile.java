@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file of rows: JSON lines if {@code name} has such an extension, and otherwise CSV with a header. */
 public record DataFile(String name, String text) {
-    public static final CopyOptions CSV_OPTIONS = new CopyOptions(true, true, ',', '"', '"', "", false);
+    public static final CopyOptions CSV_OPTIONS =
+            new CopyOptions(/* csv= */ true, /* header= */ true, ',', '"', '"', "", /* replace= */ false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final ObjectReader FIELD_READER =

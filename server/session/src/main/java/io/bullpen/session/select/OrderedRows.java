@@ -1,6 +1,7 @@
 package io.bullpen.session.select;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.select.RowComparator.KeyedRow;
