@@ -18,7 +18,12 @@ export function testPage(name, path, checkPage) {
     const errors = [];
     page.setDefaultTimeout(60_000);
     page.on("pageerror", (error) => errors.push(error.stack));
-    page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
+    page.on("console", (message) => {
+      // Tests that stop the coordinator cause network errors, and the page reports them itself.
+      if (message.type() === "error" && !/net::ERR_|status of 503/.test(message.text())) {
+        errors.push(message.text());
+      }
+    });
     page.on("request", (request) => request.url().startsWith(baseUrl) || errors.push(`requested ${request.url()}`));
     try {
       await page.goto(`${baseUrl}/#${path}`);
@@ -31,6 +36,11 @@ export function testPage(name, path, checkPage) {
       await page.close();
     }
   });
+}
+
+export async function runScript(page, sql) {
+  await page.getByLabel("SQL").fill(sql);
+  await page.getByRole("button", { name: "Run" }).click();
 }
 
 export function waitForText(page, selector, hasText) {

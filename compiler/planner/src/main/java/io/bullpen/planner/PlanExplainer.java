@@ -71,6 +71,7 @@ final class PlanExplainer {
         StringBuilder text = new StringBuilder()
                 .append("Strategy: " + Planner.formatStrategy(query.strategy()) + " (" + describeStrategy() + ")\n")
                 .append(formatCosts())
+                .append(formatAssumptions())
                 .append(formatOperatorGroup())
                 .append("Result partitions: " + query.partitionCount() + "\n");
         formatTree(nodesById.lastEntry().getValue(), headingsByNodeId, actualsByNodeId)
@@ -127,6 +128,19 @@ final class PlanExplainer {
         return text.toString();
     }
 
+    private String formatAssumptions() {
+        double assumedRate =
+                StreamStatistics.createAssumed(statistics.taskCount()).eventsPerSecond();
+        return String.format(
+                Locale.ROOT,
+                "Assumptions: costs are estimates, for at least %d tasks and %.0f events/s; %s\n",
+                StreamStatistics.MIN_TASK_COUNT,
+                assumedRate,
+                statistics.eventsPerSecond() == assumedRate
+                        ? "the actual rate is unknown"
+                        : "the sampled rate is " + Math.round(statistics.eventsPerSecond()) + " events/s");
+    }
+
     private String describePlacement(Partitioning partitioning, Partitioning chosen) {
         boolean differs = !partitioning.placement().equals(Placement.DEFAULT)
                 || !chosen.placement().equals(Placement.DEFAULT);
@@ -148,11 +162,31 @@ final class PlanExplainer {
 
     private String describeStrategy() {
         return switch (query.strategy()) {
-            case KEY -> "the rows of a key meet in one task";
-            case TWO_PHASE -> "rows are aggregated where they already are, and at most partial aggregates move";
+            case KEY ->
+                streamExchanges(nodesById.values().stream())
+                                .anyMatch(exchange -> exchange.slicing() != null
+                                        && exchange.slicing().column() != null)
+                        ? "the rows of a key meet in one task, except that frequent keys are split by time"
+                        : "the rows of a key meet in one task";
+            case TWO_PHASE ->
+                movesRowsBeforeAggregation()
+                        ? "rows are aggregated after an exchange of whole rows, which shares work with other queries or balances the tasks"
+                        : "rows are aggregated where they already are, and at most partial aggregates move";
             case TIME -> "rows are routed by event-time slice";
             case SINGLE -> "filtered rows meet in one task";
         };
+    }
+
+    private boolean movesRowsBeforeAggregation() {
+        return streamExchanges(nodesById.values().stream()
+                        .takeWhile(node -> !(node.operator() instanceof PhysicalOperator.PaneAggregate)))
+                .anyMatch(exchange -> exchange.routing() != null || exchange.slicing() != null);
+    }
+
+    private static Stream<PhysicalOperator.Exchange> streamExchanges(Stream<PhysicalNode> nodes) {
+        return nodes.map(PhysicalNode::operator)
+                .filter(PhysicalOperator.Exchange.class::isInstance)
+                .map(PhysicalOperator.Exchange.class::cast);
     }
 
     private Optional<String> findNote(PhysicalNode node) {

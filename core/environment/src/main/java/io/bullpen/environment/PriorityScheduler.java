@@ -37,6 +37,11 @@ public final class PriorityScheduler implements Scheduler {
     }
 
     @Override
+    public long getElapsedNanos() {
+        return thread.getElapsedNanos();
+    }
+
+    @Override
     public void execute(Runnable action) {
         foregroundCount.incrementAndGet();
         thread.execute(() -> {
@@ -79,6 +84,11 @@ public final class PriorityScheduler implements Scheduler {
         @Override
         public long getElapsedMillis() {
             return thread.getElapsedMillis();
+        }
+
+        @Override
+        public long getElapsedNanos() {
+            return thread.getElapsedNanos();
         }
 
         @Override

@@ -15,5 +15,10 @@ public interface Scheduler extends Executor {
     /** Returns monotonic time from an arbitrary origin. */
     long getElapsedMillis();
 
+    /** Is {@link #getElapsedMillis} at the clock's full resolution. */
+    default long getElapsedNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(getElapsedMillis());
+    }
+
     void schedule(long delayMillis, Runnable action);
 }

@@ -40,6 +40,11 @@ public final class Scope implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public long getElapsedNanos() {
+        return parent.getElapsedNanos();
+    }
+
+    @Override
     public void execute(Runnable action) {
         parent.execute(() -> runAction(action));
     }

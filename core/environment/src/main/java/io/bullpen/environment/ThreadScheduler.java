@@ -24,6 +24,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public long getElapsedNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
     public void execute(Runnable action) {
         schedule(0, action);
     }

@@ -3,6 +3,7 @@ package io.bullpen.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.cli.local.Role;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
@@ -13,8 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
@@ -39,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleBrowserTest {
     private static final int PARTITION_COUNT = 4;
+    private static final int SYMBOL_COUNT = 11;
     private static final String SCRIPT = """
             CREATE TABLE trades (symbol VARCHAR, price DOUBLE, trade_time TIMESTAMP(3),
               WATERMARK FOR trade_time AS trade_time - INTERVAL '0.2' SECOND)
@@ -50,7 +54,12 @@ class ConsoleBrowserTest {
               SELECT symbol, window_start, FIRST_VALUE(price) AS open_price, MAX(price) AS high_price,
                 MIN(price) AS low_price, LAST_VALUE(price) AS close_price
               FROM TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND)
-              GROUP BY symbol, window_start, window_end
+              GROUP BY symbol, window_start, window_end;
+            CREATE TABLE quotes (symbol VARCHAR NOT NULL, quote_time TIMESTAMP(3) NOT NULL METADATA FROM 'timestamp',
+              WATERMARK FOR quote_time AS quote_time - INTERVAL '0.2' SECOND)
+            WITH ('topic' = 'quotes', 'format' = 'avro');
+            CREATE QUERY quoted AS SELECT t.symbol, t.price, q.quote_time
+              FROM trades t ASOF JOIN quotes q ON t.symbol = q.symbol AND t.trade_time >= q.quote_time
             """;
 
     @TempDir
@@ -67,11 +76,12 @@ class ConsoleBrowserTest {
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = new ProcessCluster(directory);
-        cluster.startNodes(1);
+        cluster.startNodes(2);
         LocalStatus status = cluster.readStatus();
         consoleUrl = status.http();
         try (LogService log = new KafkaLogService(status.kafka(), Map.of())) {
             log.createTopic("trades", PARTITION_COUNT, Map.of()).join();
+            log.createTopic("quotes", 1, Map.of()).join();
         }
         cluster.runCommand("sql -c", SCRIPT);
         kafka = new KafkaProducer<>(
@@ -79,6 +89,9 @@ class ConsoleBrowserTest {
         sendTrade(0, 0);
         sendTrade(0, 60_000);
         sendRecord(1, "<b>bold</b>");
+        sendQuote("S0", 0);
+        sendQuote("STALE", 30_000);
+        var _ = SCHEDULER.scheduleAtFixedRate(() -> sendQuote("S0", 0), 0, 50, TimeUnit.MILLISECONDS);
         producers = IntStream.range(0, PARTITION_COUNT)
                 .<ScheduledFuture<?>>mapToObj(partition ->
                         SCHEDULER.scheduleAtFixedRate(() -> sendTrade(partition, 0), 0, 50, TimeUnit.MILLISECONDS))
@@ -119,8 +132,11 @@ class ConsoleBrowserTest {
 
     @Test
     @Order(3)
-    void namesPartitionOfPausedProducer() throws IOException, InterruptedException {
+    void advancesPartitionsOfPausedProducers() throws IOException, InterruptedException {
         producers.get(2).cancel(false);
+        // The two watermarks differ, so that only one is the lowest.
+        Thread.sleep(200);
+        producers.get(3).cancel(false);
 
         runBrowserTests("paused.js");
     }
@@ -143,19 +159,53 @@ class ConsoleBrowserTest {
         }
     }
 
+    @Test
+    @Order(5)
+    @Timeout(180)
+    void reportsLostWorkerAndResumesAfterCoordinatorRestart() throws Exception {
+        long coordinatorPid = findPid(Role.COORDINATOR);
+        var coordinatorExit = ProcessHandle.of(coordinatorPid).orElseThrow().onExit();
+        var browser = startBrowserTests(
+                "failing.js", "WORKER_PID=" + findPid(Role.WORKER), "COORDINATOR_PID=" + coordinatorPid);
+
+        CompletableFuture.anyOf(coordinatorExit, browser.process().onExit()).get();
+        cluster.runCommand("cluster start");
+
+        browser.awaitResult().assertSuccess();
+    }
+
+    private static long findPid(Role role) throws IOException {
+        return cluster.readStatus().nodes().stream()
+                .filter(node -> node.role() == role)
+                .findFirst()
+                .orElseThrow()
+                .pid();
+    }
+
     private static void runBrowserTests(String file) throws IOException, InterruptedException {
-        cluster.startClient(List.of(
-                        "env", "CONSOLE_URL=" + consoleUrl, "node", "--test", "../console/src/test/browser/" + file))
-                .awaitResult()
-                .assertSuccess();
+        startBrowserTests(file).awaitResult().assertSuccess();
+    }
+
+    private static ProcessCluster.ClientProcess startBrowserTests(String file, String... variables) throws IOException {
+        List<String> command = new ArrayList<>(List.of("env", "CONSOLE_URL=" + consoleUrl));
+        command.addAll(List.of(variables));
+        command.addAll(List.of("node", "--test", "../console/src/test/browser/" + file));
+        return cluster.startClient(command);
+    }
+
+    /** The Avro encoding of a short ASCII string is one byte with twice its length, and then its characters. */
+    private static void sendQuote(String symbol, long ageMillis) {
+        String value = Character.toString(2 * symbol.length()) + symbol;
+        var _ = kafka.send(new ProducerRecord<>("quotes", 0, System.currentTimeMillis() - ageMillis, null, value));
     }
 
     private static void sendTrade(int partition, long ageMillis) {
         long timeMillis = System.currentTimeMillis() - ageMillis;
-        double price = 100 + partition + Math.sin(timeMillis / 700.0) + Math.sin(timeMillis / 110.0);
+        long symbolIndex = (partition + timeMillis / 50) % SYMBOL_COUNT;
+        double price = 100 + symbolIndex + Math.sin(timeMillis / 700.0) + Math.sin(timeMillis / 110.0);
         sendRecord(
                 partition,
-                "{\"symbol\":\"S%d\",\"price\":%s,\"trade_time\":%d}".formatted(partition, price, timeMillis));
+                "{\"symbol\":\"S%d\",\"price\":%s,\"trade_time\":%d}".formatted(symbolIndex, price, timeMillis));
     }
 
     private static void sendRecord(int partition, String value) {

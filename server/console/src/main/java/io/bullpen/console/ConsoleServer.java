@@ -68,6 +68,7 @@ public final class ConsoleServer implements AutoCloseable {
         routes.before("/api/*", _ -> requireLeader());
         routes.get("/api/overview", status::sendOverview);
         routes.get("/api/views/{name}", status::sendView);
+        routes.get("/api/relations", status::sendRelations);
         routes.get("/api/query", status::sendQuery);
         routes.get("/api/side-outputs", context -> context.json(SideOutputTail.readRecords(backend)));
         routes.post("/api/sql", new SqlEndpoint(backend.sql())::executeScript);

@@ -1,17 +1,21 @@
 package io.bullpen.console;
 
+import io.bullpen.catalog.RecordCounts;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
 import io.bullpen.session.status.DataflowProgress;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The most recent samples of the cluster's rates, latency and lag. Any thread may call it. */
@@ -23,14 +27,16 @@ final class RateHistory {
 
     private final Deque<Sample> samples = new ArrayDeque<>();
     private final Deque<Reading> readings = new ArrayDeque<>();
-    private final Map<TaskMetric, Long> totals = new EnumMap<>(TaskMetric.class);
-    private Map<TaskId, TaskStatus> lastReports = Map.of();
+    private Map<TaskId, Long> lastOutputCounts = Map.of();
+    private Map<Reader, RecordCounts> lastInputCounts = Map.of();
+    private RecordCounts inputTotal = RecordCounts.ZERO;
+    private long outputTotal;
 
     /**
-     * Rates are per second.
+     * Rates are per second. A source record counts once, however many dataflows read it.
      *
      * @param latencyMillis the age of the oldest committed event time of a primary dataflow, or null if none is known
-     * @param lagRecords the source records that are not yet read
+     * @param lagRecords the source records that some dataflow has not yet read
      */
     record Sample(
             long epochMillis,
@@ -41,31 +47,34 @@ final class RateHistory {
             @Nullable Long latencyMillis,
             long lagRecords) {}
 
-    private record Reading(long epochMillis, Map<TaskMetric, Long> totals) {
-        long computeRate(Reading earlier, TaskMetric metric) {
-            long increase = totals.getOrDefault(metric, 0L) - earlier.totals.getOrDefault(metric, 0L);
-            return Math.round(increase * 1000.0 / Math.max(1, epochMillis - earlier.epochMillis));
+    private record Reading(long epochMillis, RecordCounts input, long outputCount) {}
+
+    private record Partition(String table, int index) {
+        static Partition of(PartitionStatus status) {
+            return new Partition(status.table(), status.partition());
         }
     }
 
+    private record Reader(TaskId task, Partition partition) {}
+
     synchronized void addSample(long epochMillis, List<DataflowProgress> dataflows) {
-        updateTotals(dataflows.stream()
+        List<TaskStatus> tasks = dataflows.stream()
+                .sorted(Comparator.comparing(progress -> !progress.dataflow().primary()))
                 .flatMap(progress -> progress.tasks().stream())
-                .toList());
-        Reading current = new Reading(epochMillis, Map.copyOf(totals));
-        appendBounded(readings, current, RATE_INTERVAL_COUNT + 1);
+                .toList();
+        updateTotals(tasks);
+        appendBounded(readings, new Reading(epochMillis, inputTotal, outputTotal), RATE_INTERVAL_COUNT + 1);
         Reading oldest = readings.getFirst();
+        RecordCounts input = inputTotal.minus(oldest.input());
+        double seconds = Math.max(1, epochMillis - oldest.epochMillis()) / 1e3;
         Sample sample = new Sample(
                 epochMillis,
-                current.computeRate(oldest, TaskMetric.ACCEPTED_RECORDS),
-                current.computeRate(oldest, TaskMetric.LATE_RECORDS),
-                current.computeRate(oldest, TaskMetric.REJECTED_RECORDS),
-                current.computeRate(oldest, TaskMetric.OUTPUT_ROWS),
-                computeLatencyMillis(epochMillis, dataflows),
-                dataflows.stream()
-                        .flatMap(progress -> progress.listPartitions().stream())
-                        .mapToLong(DataflowProgress::computeLag)
-                        .sum());
+                Math.round(input.accepted() / seconds),
+                Math.round(input.late() / seconds),
+                Math.round(input.rejected() / seconds),
+                Math.round((outputTotal - oldest.outputCount()) / seconds),
+                computeLatencyMillis(dataflows),
+                computeLag(tasks));
         appendBounded(samples, sample, MAX_SAMPLE_COUNT);
     }
 
@@ -75,27 +84,41 @@ final class RateHistory {
 
     /** Counters restart in each generation, and a task's first report may cover hours under another leader. */
     private void updateTotals(List<TaskStatus> tasks) {
-        Map<TaskId, TaskStatus> reports = new HashMap<>();
+        Map<TaskId, Long> outputCounts = new HashMap<>();
+        Map<Reader, RecordCounts> inputCounts = new HashMap<>();
+        Set<Partition> countedPartitions = new HashSet<>();
         for (TaskStatus task : tasks) {
-            TaskId id = new TaskId(task.dataflowId(), task.generation(), task.taskIndex());
-            Map<TaskMetric, Long> previous = lastReports.getOrDefault(id, task).metrics();
-            task.metrics()
-                    .forEach((metric, value) ->
-                            totals.merge(metric, value - previous.getOrDefault(metric, 0L), Long::sum));
-            reports.put(id, task);
+            outputCounts.put(task.toTaskId(), task.metrics().getOrDefault(TaskMetric.OUTPUT_ROWS, 0L));
+            for (PartitionStatus status : task.partitions()) {
+                if (countedPartitions.add(Partition.of(status))) {
+                    inputCounts.put(
+                            new Reader(task.toTaskId(), Partition.of(status)),
+                            status.outcomes().total());
+                }
+            }
         }
-        lastReports = reports;
+        outputCounts.forEach((task, count) -> outputTotal += count - lastOutputCounts.getOrDefault(task, count));
+        inputCounts.forEach((reader, counts) ->
+                inputTotal = inputTotal.plus(counts.minus(lastInputCounts.getOrDefault(reader, counts))));
+        lastOutputCounts = outputCounts;
+        lastInputCounts = inputCounts;
     }
 
-    private static @Nullable Long computeLatencyMillis(long epochMillis, List<DataflowProgress> dataflows) {
+    private static @Nullable Long computeLatencyMillis(List<DataflowProgress> dataflows) {
         return dataflows.stream()
-                .filter(progress -> progress.dataflow().primary() && progress.getCommittedNanos() != Long.MIN_VALUE)
-                .map(progress -> Math.max(
-                        0,
-                        epochMillis
-                                - Duration.ofNanos(progress.getCommittedNanos()).toMillis()))
+                .filter(progress -> progress.dataflow().primary())
+                .flatMap(progress -> Stream.ofNullable(progress.computeLatencyMillis()))
                 .max(Comparator.naturalOrder())
                 .orElse(null);
+    }
+
+    private static long computeLag(List<TaskStatus> tasks) {
+        return tasks.stream()
+                .flatMap(task -> task.partitions().stream())
+                .collect(Collectors.toMap(Partition::of, DataflowProgress::computeLag, Math::max))
+                .values()
+                .stream()
+                .reduce(0L, Long::sum);
     }
 
     private static <T> void appendBounded(Deque<T> elements, T element, int maxCount) {

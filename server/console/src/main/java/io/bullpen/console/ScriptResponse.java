@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the outcome of one script. A line is a {@link TextTable} with the next rows, or has one of the fields
- * {@code notice}, {@code tag} (which ends a statement) and {@code error} (which ends the script).
+ * {@code notice}, {@code subscription} (which precedes its rows), {@code tag} (which ends a statement) and {@code error} (which ends the script).
  */
 final class ScriptResponse implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptResponse.class);
@@ -41,6 +41,9 @@ final class ScriptResponse implements AutoCloseable {
     }
 
     void cancelScript() {
+        // A client that still listens must see a lost connection, after which it resumes a subscription, and not an
+        // error.
+        connected = false;
         cancellation.close(new QueryException(SqlState.QUERY_CANCELED, "the statement was canceled"));
     }
 
@@ -101,6 +104,9 @@ final class ScriptResponse implements AutoCloseable {
     private long writeRows(List<Column> columns, Result.Rows rows) throws InterruptedException {
         long rowCount = 0;
         try (var cursor = rows.cursor()) {
+            if (rows.subscription() != null) {
+                writeMessage(Map.of("subscription", rows.subscription()));
+            }
             writeMessage(TextTable.of(columns, List.of()));
             for (var batch = cursor.readBatch(); !batch.isEmpty(); batch = cursor.readBatch()) {
                 writeMessage(TextTable.of(columns, batch));
@@ -119,7 +125,9 @@ final class ScriptResponse implements AutoCloseable {
     }
 
     private void writeError(String message, int position) {
-        writeMessage(Map.of("error", message, "position", position));
+        if (connected) {
+            writeMessage(Map.of("error", message, "position", position));
+        }
     }
 
     private void writeMessage(Object message) {

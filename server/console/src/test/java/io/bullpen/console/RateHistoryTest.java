@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
-import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.session.status.DataflowProgress;
 import java.util.List;
@@ -15,9 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RateHistoryTest {
-    private static final DataflowEntry DATAFLOW =
-            new DataflowEntry(1, new QueryGroup(List.of("events"), 0), 0, List.of(), true);
-
     private final RateHistory history = new RateHistory();
 
     @Test
@@ -43,20 +41,37 @@ class RateHistoryTest {
                 .allMatch(sample -> sample.acceptedRate() == 7 && sample.epochMillis() >= 400_000);
     }
 
+    @Test
+    void countsRecordOnceForAllQueryGroups() {
+        history.addSample(0, List.of(createProgress(1, 1, 0), createProgress(2, 1, 50)));
+        history.addSample(1000, List.of(createProgress(1, 1, 600), createProgress(2, 1, 650)));
+
+        assertThat(history.listSamples().getLast().acceptedRate()).isEqualTo(600);
+        assertThat(history.listSamples().getLast().lagRecords()).isEqualTo(10);
+    }
+
     private void addSample(int second, int generation, long acceptedCount) {
+        history.addSample(second * 1000L, List.of(createProgress(1, generation, acceptedCount)));
+    }
+
+    private static DataflowProgress createProgress(int dataflowId, int generation, long acceptedCount) {
+        var outcomes =
+                new RecentOutcomes(new RecordCounts(acceptedCount, 0, 0), RecordCounts.ZERO, RecordCounts.ZERO, "");
         TaskStatus task = new TaskStatus(
-                1,
+                dataflowId,
                 generation,
                 0,
                 0,
-                List.of(),
+                List.of(new TaskStatus.PartitionStatus("events", 0, 0, 10, 0, 0, outcomes, null, List.of())),
                 RowCounts.ZERO,
                 Map.of(),
-                Map.of(TaskMetric.ACCEPTED_RECORDS, acceptedCount),
+                Map.of(),
                 null,
                 QueryDiagnostics.EMPTY,
                 null);
-        history.addSample(
-                second * 1000L, List.of(new DataflowProgress(DATAFLOW, List.of(task), new ClusterStatus(List.of()))));
+        return new DataflowProgress(
+                new DataflowEntry(dataflowId, new QueryGroup(List.of("events"), dataflowId), 0, List.of(), true),
+                List.of(task),
+                new ClusterStatus(List.of()));
     }
 }

@@ -122,10 +122,12 @@ final class ClientSession implements SqlSession {
         }
         Result result = action.execute();
         if (result instanceof Result.Rows rows) {
-            return new Result.Rows(rows.cursor().mapBatches(batch -> {
-                checkAuthorization();
-                return batch;
-            }));
+            return new Result.Rows(
+                    rows.cursor().mapBatches(batch -> {
+                        checkAuthorization();
+                        return batch;
+                    }),
+                    rows.subscription());
         }
         return result;
     }

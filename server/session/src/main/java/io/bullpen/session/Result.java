@@ -11,7 +11,16 @@ public sealed interface Result {
     record Completion(String tag) implements Result {}
 
     /** Rows of boxed values, as {@link io.bullpen.data.TypeKind} defines them. */
-    record Rows(ResultCursor<List<@Nullable Object>> cursor) implements Result {}
+    record Rows(
+            ResultCursor<List<@Nullable Object>> cursor,
+            @Nullable Subscription subscription) implements Result {
+        public Rows(ResultCursor<List<@Nullable Object>> cursor) {
+            this(cursor, null);
+        }
+    }
+
+    /** A {@code SUBSCRIBE} without its {@code FROM} clause, and the position before its first row. */
+    record Subscription(String sql, String position) {}
 
     /** The lines of {@code COPY TO STDOUT}, each with its line terminator. */
     record CopyOut(int columnCount, Optional<String> header, ResultCursor<String> lines) implements Result {}

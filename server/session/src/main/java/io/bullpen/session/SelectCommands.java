@@ -19,6 +19,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import io.bullpen.session.inspect.ResultCondition;
 import io.bullpen.session.inspect.ResultDifferences;
 import io.bullpen.session.inspect.ResultLineage;
@@ -28,16 +29,20 @@ import io.bullpen.session.read.Replay;
 import io.bullpen.session.read.TimeAnalysis;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
+import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
+import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +78,14 @@ final class SelectCommands {
 
     Execution prepareSelect(SqlText sql) {
         Catalog catalog = control.getCatalog();
-        BoundedQuery query = QueryTranslator.translateSelect(
-                sql, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), clock.instant());
+        Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
+        List<Table> relations = new ArrayList<>(CommittedRows.listRelations(catalog));
+        // A user's table, view or query hides the list of the same name.
+        StatusViews.RELATIONS.stream()
+                .filter(list -> !definitions.containsKey(list.name())
+                        && CatalogLookup.findTable(catalog, list.name()).isEmpty())
+                .forEach(relations::add);
+        BoundedQuery query = QueryTranslator.translateSelect(sql, relations, definitions, clock.instant());
         return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 
@@ -85,10 +96,22 @@ final class SelectCommands {
                 ? null
                 : QueryTranslator.translateExpression(statement.filter(), statement.query(), columns, SqlType.BOOLEAN);
         String position = Objects.requireNonNullElse(statement.position(), "latest");
+        String sql = "SUBSCRIBE " + SqlScript.quoteIdentifier(statement.query())
+                + (statement.filter() == null
+                        ? ""
+                        : " WHERE " + statement.filter().text());
         return new Execution(CommittedRows.listSubscriptionColumns(columns), () -> {
-            ResultCursor<List<@Nullable Object>> rows = budget.openCursor(
-                    TOPIC_READER_MEBIBYTES, () -> CommittedRows.openSubscription(log, control, entry, position));
-            return new Result.Rows(filter == null ? rows : LocalSelect.filterRows(rows, columns, filter));
+            CommittedRows committed = CommittedRows.openSubscription(log, control, entry, position);
+            ResultCursor<List<@Nullable Object>> rows;
+            try {
+                rows = budget.openCursor(TOPIC_READER_MEBIBYTES, () -> committed);
+            } catch (QueryException refusal) {
+                committed.close();
+                throw refusal;
+            }
+            return new Result.Rows(
+                    filter == null ? rows : LocalSelect.filterRows(rows, columns, filter),
+                    new Result.Subscription(sql, committed.formatPosition()));
         });
     }
 
@@ -147,9 +170,15 @@ final class SelectCommands {
             return ResultCursor.of(List.of(List.of()));
         }
         ReferenceEntry reference = catalog.references().get(name);
-        return reference != null
-                ? ResultCursor.of(TableVersion.ofNewest(reference).listRows())
-                : CommittedRows.openSnapshot(log, control, CatalogLookup.requireQuery(catalog, name));
+        if (reference != null) {
+            return ResultCursor.of(TableVersion.ofNewest(reference).listRows());
+        }
+        Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
+        return entry.isPresent()
+                ? CommittedRows.openSnapshot(log, control, entry.get())
+                : ResultCursor.of(new StatusViews(catalog, control.getStatus())
+                        .readRelation(name)
+                        .rows());
     }
 
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)

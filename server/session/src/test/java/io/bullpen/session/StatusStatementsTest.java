@@ -8,6 +8,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
@@ -35,8 +36,29 @@ class StatusStatementsTest extends SessionFixture {
         assertThat(queryRows("SHOW QUERIES", "state", "committed_time", "rows", "detail")
                         .getFirst())
                 .startsWith("stalled|2027-01-08 00:00:01|7|partition 1 of trades has held the output for 12 s")
-                .endsWith("ALTER TABLE trades ADVANCE WATERMARK");
+                .endsWith("ALTER TABLE \"trades\" ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:09'");
         assertThat(queryRows("SHOW WATERMARKS", "partition", "lag", "blocking")).containsExactly("0|40|f", "1|0|t");
+    }
+
+    @Test
+    void sortsAndFiltersListsWithSelect() throws Exception {
+        execute("CREATE QUERY unmeasured AS SELECT ts FROM trades");
+        reportStalledTask();
+
+        assertThat(queryRows("""
+                SELECT name, estimated_cpu_percent, state_bytes, rows_per_second, latency_millis, error_rows, "rows"
+                FROM bullpen_queries WHERE state = 'stalled' ORDER BY estimated_cpu_percent DESC NULLS LAST, owner"""))
+                .containsExactly("q|62.50|4096|0.33|12000|0|7", "unmeasured|NULL|NULL|NULL|12000|0|0");
+        assertThat(queryRows("SELECT SUM(estimated_cpu_percent) AS cpu FROM bullpen_queries GROUP BY owner"))
+                .containsExactly("62.50");
+        assertThat(queryRows("SELECT * FROM bullpen_watermarks")).isEqualTo(queryRows("SHOW WATERMARKS"));
+    }
+
+    @Test
+    void prefersUsersTableToListOfSameName() throws Exception {
+        execute("CREATE TABLE bullpen_queries (id INT PRIMARY KEY); INSERT INTO bullpen_queries VALUES (1)");
+
+        assertThat(queryRows("SELECT * FROM bullpen_queries")).containsExactly("1");
     }
 
     @ParameterizedTest
@@ -115,6 +137,9 @@ class StatusStatementsTest extends SessionFixture {
                 QueryDiagnostics.EMPTY,
                 null);
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
-                "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))));
+                        "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))))
+                .withFigures(
+                        toNanos(13_000) / 1_000_000,
+                        Map.of(getQuery("q").query().id(), new QueryFigures(62.5, 4096L, 1 / 3.0)));
     }
 }

@@ -47,6 +47,7 @@ final class GraphBuilder {
     private final StageList stages;
     private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
+    private final OperatorTimer timer = new OperatorTimer();
     private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
@@ -100,6 +101,7 @@ final class GraphBuilder {
         plan.nodes().reversed().forEach(this::collectOverInput);
         plan.nodes().forEach(this::addGuardedNode);
         if (previous != null) {
+            timer.inheritResult(previous.timer());
             previous.memory().releaseAll();
             previous.statefulNodes().values().stream()
                     .filter(node -> !statefulNodes.containsKey(node.getId()))
@@ -116,6 +118,7 @@ final class GraphBuilder {
                 outputs,
                 computedRows,
                 profiler,
+                timer,
                 memory,
                 unmanagedOperators,
                 statefulNodes,
@@ -202,7 +205,7 @@ final class GraphBuilder {
 
     private OperatorGuard createGuard(PhysicalNode node) {
         return new OperatorGuard(
-                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList());
+                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList(), timer);
     }
 
     private void addNode(PhysicalNode node, OperatorGuard guard) {
@@ -397,7 +400,7 @@ final class GraphBuilder {
                         input.getScope(),
                         new BoundedLink(
                                 stages.getStage(input.getStageIndex()),
-                                new OperatorGuard(channelQueryIds),
+                                new OperatorGuard(channelQueryIds, timer),
                                 memory.getWorkerLimitBytes()),
                         taskIndex,
                         taskCount));

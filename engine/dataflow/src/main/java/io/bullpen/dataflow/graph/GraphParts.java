@@ -25,6 +25,7 @@ record GraphParts(
         OutputCollector outputs,
         RowCounter computedRows,
         GraphProfiler profiler,
+        OperatorTimer timer,
         GraphMemory memory,
         List<Operator> unmanagedOperators,
         Map<String, StatefulNode> statefulNodes,

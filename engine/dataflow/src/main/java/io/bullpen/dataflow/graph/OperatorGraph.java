@@ -4,6 +4,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Operator;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
 public final class OperatorGraph implements TaskGraph {
@@ -146,6 +148,16 @@ public final class OperatorGraph implements TaskGraph {
         Map<Integer, QueryUsage> usage = new TreeMap<>();
         parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
         return usage;
+    }
+
+    @Override
+    public void setTimingClock(@Nullable Scheduler clock) {
+        parts.timer().setClock(clock);
+    }
+
+    @Override
+    public Map<Integer, Long> computeOperatorNanos() {
+        return parts.timer().computeNanosByQuery();
     }
 
     private void restoreNode(StatefulNode node, StateFileReader.NodeState state) {

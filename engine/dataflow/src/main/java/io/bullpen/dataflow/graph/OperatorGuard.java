@@ -6,8 +6,8 @@ import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
 import java.util.List;
 
-/** Attributes the failures of one plan node to {@code queryIds}, the queries downstream of it. */
-record OperatorGuard(List<Integer> queryIds) {
+/** Attributes the failures and the time of one plan node to {@code queryIds}, the queries downstream of it. */
+record OperatorGuard(List<Integer> queryIds, OperatorTimer timer) {
     void runAction(Runnable action) {
         try {
             action.run();
@@ -17,16 +17,21 @@ record OperatorGuard(List<Integer> queryIds) {
     }
 
     BatchConsumer guardConsumer(BatchConsumer consumer) {
+        OperatorTimer.Counter counter = timer.getCounter(queryIds);
         return rowCount -> {
+            OperatorTimer.Counter caller = timer.switchCounter(counter);
             try {
                 consumer.acceptBatch(rowCount);
             } catch (RuntimeException | AssertionError | LinkageError | VirtualMachineError failure) {
                 throw attributeFailure(failure);
+            } finally {
+                timer.switchCounter(caller);
             }
         };
     }
 
     StepListener guardListener(StepListener listener) {
+        OperatorTimer.Counter counter = timer.getCounter(queryIds);
         return new StepListener() {
             @Override
             public void beginStep(Step step) {
@@ -35,10 +40,13 @@ record OperatorGuard(List<Integer> queryIds) {
 
             @Override
             public boolean tryFinishStep(Step step) {
+                OperatorTimer.Counter caller = timer.switchCounter(counter);
                 try {
                     return listener.tryFinishStep(step);
                 } catch (RuntimeException | AssertionError | LinkageError | VirtualMachineError failure) {
                     throw attributeFailure(failure);
+                } finally {
+                    timer.switchCounter(caller);
                 }
             }
 

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 final class StageList {
     private final List<Stage> stages = new ArrayList<>();
     private final int taskCount;
-    private OperatorGuard guard = new OperatorGuard(List.of());
+    private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer());
 
     StageList(int taskCount) {
         this.taskCount = taskCount;

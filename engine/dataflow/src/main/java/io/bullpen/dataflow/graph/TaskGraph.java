@@ -3,6 +3,7 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Step;
@@ -10,6 +11,7 @@ import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators of one task under one physical plan. It runs on the task's thread.
@@ -69,6 +71,12 @@ public interface TaskGraph {
 
     /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */
     Map<Integer, QueryUsage> measureQueries();
+
+    /** Times the operators of the following stages with {@code clock}, or not at all if it is null. */
+    void setTimingClock(@Nullable Scheduler clock);
+
+    /** Returns the recently timed work by query ID, with each shared operator divided equally among its queries. */
+    Map<Integer, Long> computeOperatorNanos();
 
     /**
      * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.

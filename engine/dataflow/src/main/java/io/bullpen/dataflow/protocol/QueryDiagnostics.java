@@ -12,24 +12,32 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * What one task has observed about individual queries. The maps are by query ID, and normally empty.
+ * What one task has observed about individual queries. The maps are by query ID.
  *
  * @param stateViolations for each query whose state exceeds its limit, the reason to suspend it
  * @param largestStateShares the bytes of the queries with the most state, once the task has an eighth of its limit
+ * @param loads has every query, so most heartbeats omit it
  */
 public record QueryDiagnostics(
         Map<Integer, String> stateViolations,
         Map<Integer, Long> largestStateShares,
-        Map<Integer, List<DroppedRows>> droppedRows) {
-    public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of());
+        Map<Integer, List<DroppedRows>> droppedRows,
+        Map<Integer, Load> loads) {
+    public static final QueryDiagnostics EMPTY = new QueryDiagnostics(Map.of(), Map.of(), Map.of(), Map.of());
     private static final int MAX_SHARE_COUNT = 64;
     private static final long MIN_PINNED_LIMIT_BYTES = 4 << 20;
+
+    /** A query's part of the task's state, and of {@link TaskGraph#computeOperatorNanos}. */
+    public record Load(long stateBytes, long operatorNanos) {}
 
     public static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, TaskSettings settings) {
         Map<Integer, String> stateViolations = new TreeMap<>();
         Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
         Map<Integer, TaskGraph.QueryUsage> usageByQuery = graph.measureQueries();
+        Map<Integer, Long> nanosByQuery = graph.computeOperatorNanos();
+        Map<Integer, Load> loads = new TreeMap<>();
         usageByQuery.forEach((queryId, usage) -> {
+            loads.put(queryId, new Load(usage.stateShareBytes(), nanosByQuery.getOrDefault(queryId, 0L)));
             long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
                     .map(entry -> entry.limits().maxStateBytes())
                     .orElse(settings.maxStateBytes());
@@ -46,7 +54,12 @@ public record QueryDiagnostics(
         stateViolations.putAll(
                 findPinnedViolation(usageByQuery, Math.max(MIN_PINNED_LIMIT_BYTES, settings.getMaxResidentBytes())));
         long minTotalBytes = Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes()) / 8;
-        return new QueryDiagnostics(stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows);
+        return new QueryDiagnostics(
+                stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows, loads);
+    }
+
+    QueryDiagnostics withoutLoads() {
+        return new QueryDiagnostics(stateViolations, largestStateShares, droppedRows, Map.of());
     }
 
     public Optional<Integer> findLargestQuery() {

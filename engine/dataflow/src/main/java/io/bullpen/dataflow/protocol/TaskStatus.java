@@ -28,6 +28,25 @@ public record TaskStatus(
         @Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics,
         @Nullable StandbyStatus standby) {
+    public TaskId toTaskId() {
+        return new TaskId(dataflowId, generation, taskIndex);
+    }
+
+    public TaskStatus withoutLoads() {
+        return new TaskStatus(
+                dataflowId,
+                generation,
+                taskIndex,
+                committedNanos,
+                partitions,
+                rowCounts,
+                recentErrors,
+                metrics,
+                lastCheckpoint,
+                diagnostics.withoutLoads(),
+                standby);
+    }
+
     public long countUnreadRecords() {
         return partitions.stream()
                 .mapToLong(partition -> partition.endOffset() - partition.nextOffset())

@@ -40,6 +40,6 @@ final class PartitionMonitor {
 
     RecentOutcomes computeOutcomes(RecordCounts counts, String lastRejection) {
         return new RecentOutcomes(
-                counts.minus(previousIntervalStart), counts.minus(lastAdvance.counts()), lastRejection);
+                counts, counts.minus(previousIntervalStart), counts.minus(lastAdvance.counts()), lastRejection);
     }
 }

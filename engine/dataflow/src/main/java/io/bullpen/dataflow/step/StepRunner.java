@@ -36,6 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
+
+    /** Shares no factor with the steps of a second, a minute or an hour, so that window ends are timed in proportion. */
+    private static final int STEPS_PER_TIMED_STEP = 7;
+
     private final TaskLinks links;
     private final Scope scope;
     private final PageStore pages;
@@ -209,6 +213,7 @@ public final class StepRunner {
     }
 
     private void runStage(PendingStep step) {
+        getGraph().setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
         TaskGraph currentGraph = getGraph();
         int stage = step.getNextStage();
         TaskGraph.StageOutput output;

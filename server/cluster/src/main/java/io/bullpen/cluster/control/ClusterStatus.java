@@ -20,16 +20,19 @@ import java.util.stream.Stream;
  * @param lastCompleteCounts by dataflow ID, {@link #listRowCounts} when all of its tasks last reported
  * @param logSilenceMillis the time since the log last answered this coordinator
  * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
+ * @param epochMillis the leader's clock when it took this view
  */
 public record ClusterStatus(
         List<WorkerStatus> workers,
         Map<Integer, List<RowCounts>> lastCompleteCounts,
         long logSilenceMillis,
-        Map<Integer, String> failuresByDataflow) {
+        Map<Integer, String> failuresByDataflow,
+        long epochMillis,
+        Map<Integer, QueryFigures> figuresByQuery) {
     private static final int LOG_OUTAGE_MILLIS = 3000;
 
     public ClusterStatus(List<WorkerStatus> workers) {
-        this(workers, Map.of(), 0, Map.of());
+        this(workers, Map.of(), 0, Map.of(), 0, Map.of());
     }
 
     /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
@@ -50,11 +53,17 @@ public record ClusterStatus(
     }
 
     public ClusterStatus withLogSilence(long silenceMillis) {
-        return new ClusterStatus(workers, lastCompleteCounts, silenceMillis, failuresByDataflow);
+        return new ClusterStatus(
+                workers, lastCompleteCounts, silenceMillis, failuresByDataflow, epochMillis, figuresByQuery);
     }
 
     public ClusterStatus withFailures(Map<Integer, String> failures) {
-        return new ClusterStatus(workers, lastCompleteCounts, logSilenceMillis, failures);
+        return new ClusterStatus(workers, lastCompleteCounts, logSilenceMillis, failures, epochMillis, figuresByQuery);
+    }
+
+    public ClusterStatus withFigures(long nowEpochMillis, Map<Integer, QueryFigures> figures) {
+        return new ClusterStatus(
+                workers, lastCompleteCounts, logSilenceMillis, failuresByDataflow, nowEpochMillis, figures);
     }
 
     /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
@@ -66,7 +75,7 @@ public record ClusterStatus(
                         isRunning(dataflow)
                                 ? listRowCounts(dataflow, listTasks(dataflow))
                                 : previous.lastCompleteCounts.getOrDefault(id, List.of())));
-        return new ClusterStatus(workers, counts, logSilenceMillis, failuresByDataflow);
+        return new ClusterStatus(workers, counts, logSilenceMillis, failuresByDataflow, epochMillis, figuresByQuery);
     }
 
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */

@@ -34,6 +34,7 @@ final class Leader {
     private final GenerationManager generations;
     private final SampleCollector samples;
     private final UpdateQueue updates;
+    private final QueryMeter meter = new QueryMeter();
     private final Map<Long, CompletableFuture<Catalog>> pendingResults = new TreeMap<>();
     private long nextResultId;
     private long lastTickMillis;
@@ -71,10 +72,12 @@ final class Leader {
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextTransaction();
-            status = membership
+            ClusterStatus sampled = membership
                     .sampleStatus()
                     .withCompleteCounts(writer.getCatalog(), status)
                     .withFailures(generations.describeFailures());
+            status = sampled.withFigures(
+                    term.getEpochMillis(), meter.updateFigures(writer.getCatalog(), sampled, term.getElapsedMillis()));
         });
         term.addCloseAction(
                 () -> List.copyOf(pendingResults.values())
@@ -96,6 +99,7 @@ final class Leader {
     void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Heartbeat heartbeat) {
             membership.onHeartbeat(heartbeat, writer.getCatalog().version(), writer.isConnected());
+            heartbeat.tasks().forEach(meter::onReport);
         } else if (message instanceof NodeMessage.HoldReply reply) {
             updates.onHoldReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {

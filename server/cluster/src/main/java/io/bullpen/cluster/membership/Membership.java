@@ -6,6 +6,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scheduler;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class Membership {
     private static final int FIRST_EXCLUSION_MILLIS = 4000;
     private static final int MAX_EXCLUSION_DOUBLINGS = 6;
     private static final int FAILURE_MEMORY_MILLIS = 30_000;
+    private static final long MAX_ABSENCE_MILLIS = Duration.ofDays(1).toMillis();
 
     private final Scheduler clock;
     private final long startMillis;
@@ -242,8 +244,17 @@ public final class Membership {
     }
 
     public ClusterStatus sampleStatus() {
-        return new ClusterStatus(
-                members.values().stream().map(this::describeMember).toList());
+        return new ClusterStatus(members.values().stream()
+                .filter(member -> !hasLeft(member))
+                .map(this::describeMember)
+                .toList());
+    }
+
+    /** Returns true if the worker was stopped deliberately, or is no longer expected to return. */
+    private boolean hasLeft(Member member) {
+        return getState(member) == ClusterStatus.State.FAILED
+                && (member.heartbeat.draining()
+                        || clock.getElapsedMillis() - member.heartbeatMillis > MAX_ABSENCE_MILLIS);
     }
 
     private ClusterStatus.WorkerStatus describeMember(Member member) {

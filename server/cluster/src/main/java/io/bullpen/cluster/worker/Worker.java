@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the tasks that the catalog assigns to this process. It keeps nothing that a restart would need. */
 public final class Worker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+    private static final int HEARTBEATS_PER_LOAD_REPORT = 16;
 
     private final NodeMessage.WorkerIdentity identity;
     private final NodeEnvironment environment;
@@ -60,6 +61,7 @@ public final class Worker implements AutoCloseable {
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean draining;
+    private long heartbeatCount;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
 
     /**
@@ -289,7 +291,11 @@ public final class Worker implements AutoCloseable {
                             peers.hasSilentPeer(heartbeatIntervalMillis),
                             draining,
                             warmUps.isWarming(),
-                            listStatuses(),
+                            heartbeatCount++ % HEARTBEATS_PER_LOAD_REPORT == 0
+                                    ? listStatuses()
+                                    : listStatuses().stream()
+                                            .map(TaskStatus::withoutLoads)
+                                            .toList(),
                             List.copyOf(failures.values())));
         }
     }

@@ -35,6 +35,18 @@ class MembershipTest extends MembershipFixture {
     }
 
     @Test
+    void listsAFailedWorkerButNotOneThatWasStopped() {
+        runHeartbeats(1000);
+        failuresByWorker.keySet().retainAll(List.of("c"));
+        membership.onHeartbeat(createHeartbeat("b", 1, /* draining= */ true, List.of()), 0, true);
+        runHeartbeats(3000);
+
+        assertThat(membership.sampleStatus().workers())
+                .map(worker -> worker.id() + " " + worker.state())
+                .containsExactly("a FAILED", "c ACTIVE");
+    }
+
+    @Test
     void doesNotCountAPauseOfTheLeaderAgainstWorkers() {
         runHeartbeats(1000);
         simulator.runFor(10_000);

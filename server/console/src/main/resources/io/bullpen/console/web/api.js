@@ -1,7 +1,17 @@
+const RESUME_DELAY_MILLIS = 500;
+
+/** The coordinator is unreachable or does not lead, so the same request may succeed later. */
+class ConnectionError extends Error {}
+
+function throwConnectionError(cause) {
+  throw cause?.name === "AbortError" ? cause : new ConnectionError("the connection to the coordinator was lost");
+}
+
 async function sendRequest(path, options) {
-  const response = await fetch(`${location.origin}/api/${path}`, options);
+  const response = await fetch(`${location.origin}/api/${path}`, options).catch(throwConnectionError);
   if (!response.ok) {
-    throw new Error(await response.text());
+    const message = await response.text();
+    throw response.status === 503 ? new ConnectionError(message) : new Error(message);
   }
   return response;
 }
@@ -25,12 +35,12 @@ function parseCell(text, column) {
   return column.type === "BOOLEAN" ? text === "t" : text;
 }
 
-/** Yields the messages of a script as they arrive, and throws its error. */
-export async function* executeSql(sql, signal) {
+async function* readMessages(sql, signal) {
   const response = await sendRequest("sql", { method: "POST", body: sql, signal });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const readChunk = () => reader.read().catch(throwConnectionError);
   let incompleteLine = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+  for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
     const lines = (incompleteLine + chunk.value).split("\n");
     incompleteLine = lines.pop();
     for (const line of lines.filter(Boolean)) {
@@ -39,6 +49,34 @@ export async function* executeSql(sql, signal) {
         throw Object.assign(new Error(message.error), { position: message.position });
       }
       yield message;
+    }
+  }
+}
+
+/**
+ * Yields the messages of a script as they arrive, and throws its error. A subscription that loses its connection yields
+ * `{ interruption }` and continues after its last row. No other statement is repeated.
+ */
+export async function* executeSql(script, signal) {
+  let subscription;
+  while (true) {
+    // The line break ends a comment in the filter.
+    const sql = subscription ? `${subscription.sql}\nFROM '${subscription.position}'` : script;
+    try {
+      for await (const message of readMessages(sql, signal)) {
+        subscription = message.subscription ?? subscription;
+        if (subscription && message.rows?.length > 0) {
+          subscription.position = message.rows.at(-1).at(-1);
+        }
+        yield message;
+      }
+      return subscription && throwConnectionError();
+    } catch (error) {
+      if (!subscription || !(error instanceof ConnectionError)) {
+        throw sql === script ? error : new Error(error.message);
+      }
+      yield { interruption: error.message };
+      await new Promise((resolve) => setTimeout(resolve, RESUME_DELAY_MILLIS));
     }
   }
 }

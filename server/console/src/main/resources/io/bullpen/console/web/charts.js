@@ -1,5 +1,8 @@
 import { createBlock, formatCompact } from "./dom.js";
 
+/** The colors of the lines after the first five, which have those of the page. */
+const EXTRA_COLORS = ["#ffffff", "#20e3f0", "#c6f24e", "#ff5fd2", "#c4703a", "#4a5cff", "#7d8a5c"];
+
 const charts = new Map();
 const resizeObserver = new ResizeObserver((entries) => {
   for (const { target } of entries) {
@@ -22,8 +25,13 @@ function createTheme() {
   };
   const [rising, falling] = ["success", "error"].map(getColor);
   return {
-    color: ["accent", "success", "secondary", "warning", "error"].map(getColor),
-    legend: { textStyle, pageTextStyle: textStyle },
+    color: [...["accent", "success", "secondary", "warning", "error"].map(getColor), ...EXTRA_COLORS],
+    legend: {
+      textStyle,
+      pageTextStyle: textStyle,
+      pageIconColor: getColor("text"),
+      pageIconInactiveColor: lineStyle.color,
+    },
     candlestick: { itemStyle: { color: rising, borderColor: rising, color0: falling, borderColor0: falling } },
     categoryAxis: axis,
     timeAxis: axis,
@@ -92,7 +100,7 @@ export function drawBars(element, bars) {
 }
 
 export function createTimeAxis() {
-  return { type: "time", splitNumber: 3, axisLabel: { formatter: "{HH}:{mm}:{ss}" } };
+  return { type: "time", splitNumber: 3, axisLabel: { formatter: " {HH}:{mm}:{ss} " } };
 }
 
 function createCountAxis() {

@@ -22,7 +22,23 @@ export function createStateBadge(state) {
   return createBadge(state, severities[state] ?? "warning");
 }
 
-/** A cell is a node, a string, a number or null. */
+/** The link only fills the editor. */
+export function createEditorLink(sql, text) {
+  return createElement("a", { href: `#sql/${encodeURIComponent(sql)}` }, text);
+}
+
+/** Returns a search field, whose `matchesText` is true for a text that has each of its words. */
+export function createFilter(placeholder, oninput) {
+  const element = createElement("input", { type: "search", ariaLabel: "Filter", placeholder, oninput });
+  const matchesText = (text) =>
+    element.value
+      .toLowerCase()
+      .split(" ")
+      .every((word) => text.toLowerCase().includes(word));
+  return { element, matchesText };
+}
+
+/** A title or a cell is a node, a string, a number or null. */
 export function createTable(
   titles,
   rows,
@@ -51,7 +67,9 @@ function formatCell(cell) {
 export function updateChildren(container, ...children) {
   const selection = getSelection();
   if (!container.matches(":active") && (selection.isCollapsed || !container.contains(selection.anchorNode))) {
+    const focusedId = container.contains(document.activeElement) ? document.activeElement.id : "";
     container.replaceChildren(...children);
+    document.getElementById(focusedId)?.focus({ preventScroll: true });
   }
 }
 

@@ -22,9 +22,6 @@ import java.util.function.Supplier;
  * @param current the newest definition of the query
  */
 record FailedOutput(ChangeContext context, QueryEntry current) {
-    private static final String GAP_REMEDY =
-            "continue after a gap with 'state' = 'empty' in a replacement, or 'start' = 'latest' in RESUME";
-
     /** What a statement puts after the output. */
     enum Successor {
         /** The current definition with its state, which writes the missing rows of that definition itself. */
@@ -32,6 +29,11 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
         OTHER_DEFINITION,
         /** Nothing, or a version with empty state. Only this can follow an output that remains partial. */
         GAP
+    }
+
+    private String formatGapRemedy() {
+        return "continue after a gap, with 'state' = 'empty' in a replacement or with ALTER QUERY \"%s\" RESUME WITH ('start' = 'latest')"
+                .formatted(current.query().name());
     }
 
     /** Runs {@code statement} once no rows are left to be scheduled. After adding a version, it restarts the statement. */
@@ -54,7 +56,7 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                         throw new QueryException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "query \"%s\" cannot write its last results, because %s; correct that and resume it first, or %s"
-                                        .formatted(current.query().name(), failure.reason(), GAP_REMEDY));
+                                        .formatted(current.query().name(), failure.reason(), formatGapRemedy()));
                     }
                     return addVersion(
                             definition,
@@ -85,7 +87,7 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                 context,
                 definition,
                 QueryDraft.copyOf(definition, QueryOptions.DEFAULT),
-                GAP_REMEDY,
+                formatGapRemedy(),
                 version -> version.withEnd(endNanos, definition.suspension()).withStateSavedAtEnd(savesState));
         CompletableFuture<Void> stateTopic = savesState
                 ? SystemTopics.createCheckpointTopic(

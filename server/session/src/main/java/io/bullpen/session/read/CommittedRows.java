@@ -96,6 +96,11 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         return relations.values();
     }
 
+    /** Returns the position of a subscription after the rows that it has returned. */
+    public String formatPosition() {
+        return Objects.requireNonNull(positions).formatPosition(reader.getNextOffsets());
+    }
+
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
         List<List<@Nullable Object>> rows = new ArrayList<>();
@@ -133,7 +138,7 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     private List<@Nullable Object> decodeRow(RecordCursor record) {
         List<@Nullable Object> row = decoder.decodeRow(Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY));
         if (positions != null) {
-            row.add(positions.formatPosition(reader.getNextOffsets()));
+            row.add(formatPosition());
         }
         return row;
     }

@@ -31,7 +31,7 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
         if (listIncompatibleWriters().anyMatch(writer -> includesHistory || !isFinished(writer))) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "query \"%s\" was replaced by one with other columns; SUBSCRIBE FROM LATEST once the replacement applies"
+                    "query \"%s\" was replaced by one with other columns; once the replacement applies, run SUBSCRIBE \"%1$s\" FROM LATEST"
                             .formatted(entry.query().name()));
         }
     }

@@ -8,10 +8,13 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
+import io.bullpen.sql.SqlScript;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -96,20 +99,29 @@ public final class DataflowProgress {
         return new StallDiagnosis(this).explainStall().isPresent() ? State.STALLED : State.RUNNING;
     }
 
-    /** Returns why the output does not advance and what the user can do, or null while it advances. */
-    public @Nullable String explainState() {
+    /** Returns why the output does not advance and what the user can do, or nothing while it advances. */
+    Optional<Problem> findProblem() {
         return switch (getState()) {
-            case STARTING, RECOVERING -> "waiting for workers to start the tasks; see SHOW WORKERS";
-            case RUNNING -> null;
-            case STALLED ->
-                status.explainLogOutage()
-                        .or(new StallDiagnosis(this)::explainStall)
-                        .orElseThrow();
-            case FAILING -> status.failuresByDataflow().get(dataflow.id());
+            case STARTING, RECOVERING ->
+                Optional.of(new Problem("waiting for workers to start the tasks; see SHOW WORKERS"));
+            case RUNNING -> Optional.empty();
+            case STALLED -> status.explainLogOutage().map(Problem::new).or(new StallDiagnosis(this)::explainStall);
+            case FAILING ->
+                Optional.ofNullable(status.failuresByDataflow().get(dataflow.id()))
+                        .map(Problem::new);
             case FAILED ->
-                "%s; to continue with empty state and keep the published results, run ALTER TABLE \"%s\" RESUME AFTER GAP"
-                        .formatted(dataflow.error(), dataflow.table());
+                Optional.of(new Problem(
+                        dataflow.error() + "; to continue with empty state and keep the published results, run",
+                        "ALTER TABLE %s RESUME AFTER GAP".formatted(SqlScript.quoteIdentifier(dataflow.table()))));
         };
+    }
+
+    /** Returns the age of {@link #getCommittedNanos}, or null if that is unknown. */
+    public @Nullable Long computeLatencyMillis() {
+        long committedNanos = getCommittedNanos();
+        return committedNanos == Long.MIN_VALUE
+                ? null
+                : Math.max(0, status.epochMillis() - TimeUnit.NANOSECONDS.toMillis(committedNanos));
     }
 
     /** Returns the event time below which all output is committed, or {@code Long.MIN_VALUE} if that is unknown. */

@@ -3,9 +3,11 @@ package io.bullpen.session.status;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.lifecycle.query.FirstWindow;
 import io.bullpen.runtime.stateless.DroppedRows;
+import io.bullpen.sql.SqlScript;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -61,25 +63,47 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
         return !progress.dataflow().primary() && progress.getState() == DataflowProgress.State.RUNNING;
     }
 
+    QueryFigures getFigures() {
+        return progress.status().figuresByQuery().getOrDefault(entry.query().id(), QueryFigures.UNKNOWN);
+    }
+
+    /** Returns null for a suspended query, whose output does not follow that of its dataflow. */
+    @Nullable
+    Long computeLatencyMillis() {
+        return entry.suspension() == null ? progress.computeLatencyMillis() : null;
+    }
+
+    /** Returns {@code prefix} and the reason of a failure or suspension, with the statement that ends it. */
+    Optional<Problem> findSuspension(String prefix) {
+        String statement = "ALTER QUERY %s RESUME"
+                .formatted(SqlScript.quoteIdentifier(entry.query().name()));
+        return Optional.ofNullable(entry.suspension())
+                .map(reason -> Stream.of("'max-state'", "'max-output-rate'")
+                        .filter(option -> !hasFailed() && reason.contains(option))
+                        .findFirst()
+                        .map(option -> new Problem(
+                                prefix + reason + "; replace the query, or continue it without that limit",
+                                "%s WITH (%s = 'unlimited')".formatted(statement, option)))
+                        .orElseGet(() ->
+                                new Problem(prefix + reason + "; drop the query, or correct that and run", statement)));
+    }
+
     private @Nullable String explainDelay() {
-        if (hasFailed()) {
-            return "%s; correct that and run ALTER QUERY \"%s\" RESUME, or drop the query"
-                    .formatted(entry.suspension(), entry.query().name());
-        }
         if (entry.suspension() != null) {
-            return "suspended %s because %s; run ALTER QUERY \"%s\" RESUME with a higher limit, or replace the query"
-                    .formatted(
-                            entry.hasOutput()
-                                    ? "at " + StatusViews.formatTime(entry.endNanos(), "the beginning")
-                                    : "before the new definition applied",
-                            entry.suspension(),
-                            entry.query().name());
+            String time = entry.hasOutput()
+                    ? "at " + StatusViews.formatTime(entry.endNanos(), "the beginning")
+                    : "before the new definition applied";
+            return findSuspension(hasFailed() ? "" : "suspended %s because ".formatted(time))
+                    .orElseThrow()
+                    .formatText();
         }
         if (entry.isRebuilding() && isCatchingUp()) {
             return "the previous definition has the output while the new one rebuilds its state; it "
                     + describeCatchUp();
         }
-        return isCatchingUp() ? describeCatchUp() : progress.explainState();
+        return isCatchingUp()
+                ? describeCatchUp()
+                : progress.findProblem().map(Problem::formatText).orElse(null);
     }
 
     private String describeCatchUp() {

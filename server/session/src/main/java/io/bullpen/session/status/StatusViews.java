@@ -20,33 +20,53 @@ import io.bullpen.planner.Planner;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
+import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The lists of {@code SHOW}, computed from one snapshot of the cluster. */
 public record StatusViews(Catalog catalog, ClusterStatus status) {
+    private static final Map<String, Function<StatusViews, ResultTable>> VIEWS = Map.of(
+            "tables", StatusViews::listTables,
+            "queries", StatusViews::listQueries,
+            "views", StatusViews::listViews,
+            "functions", StatusViews::listFunctions,
+            "workers", StatusViews::listWorkers,
+            "watermarks", StatusViews::listWatermarks,
+            "history", StatusViews::listHistory,
+            "users", StatusViews::listUsers,
+            "tasks", StatusViews::listTasks);
+
+    private static final String RELATION_PREFIX = "bullpen_";
+
+    /** The lists as {@code SELECT} sees them, such as {@code bullpen_queries}. */
+    public static final List<Table> RELATIONS = VIEWS.entrySet().stream()
+            .<Table>map(view -> BoundedQuery.describeStoredRows(
+                    RELATION_PREFIX + view.getKey(),
+                    view.getValue()
+                            .apply(new StatusViews(Catalog.EMPTY, new ClusterStatus(List.of())))
+                            .columns()))
+            .sorted(Comparator.comparing(Table::name))
+            .toList();
+
     /** Returns the list that {@code SHOW} has under the lower-case {@code name}. */
     public Optional<ResultTable> findView(String name) {
-        return switch (name) {
-            case "tables" -> Optional.of(listTables());
-            case "queries" -> Optional.of(listQueries());
-            case "views" -> Optional.of(listViews());
-            case "functions" -> Optional.of(listFunctions());
-            case "workers" -> Optional.of(listWorkers());
-            case "watermarks" -> Optional.of(listWatermarks());
-            case "history" -> Optional.of(listHistory());
-            case "users" -> Optional.of(listUsers());
-            case "tasks" -> Optional.of(listTasks());
-            default -> Optional.empty();
-        };
+        return Optional.ofNullable(VIEWS.get(name)).map(view -> view.apply(this));
+    }
+
+    /** Returns the list for the {@code name} of one of {@link #RELATIONS}. */
+    public ResultTable readRelation(String name) {
+        return findView(name.substring(RELATION_PREFIX.length())).orElseThrow();
     }
 
     private ResultTable listViews() {
@@ -111,26 +131,35 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .build();
     }
 
-    /** Returns everything that delays output or removes rows from it, with each cause once. */
-    public List<String> listProblems() {
-        List<String> problems = new ArrayList<>();
-        status.explainLogOutage().ifPresent(problems::add);
-        for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            if (dataflow.isSideOutputPass()) {
-                continue;
-            }
-            DataflowProgress progress = DataflowProgress.of(dataflow, status);
-            Optional.ofNullable(progress.explainState()).ifPresent(problems::add);
-            problems.addAll(progress.describeExcludedRecords());
-        }
+    /** Returns each cause once, although the dataflows that share a stream report it with slightly different numbers. */
+    public List<Problem> listProblems() {
+        List<Problem> problems = new ArrayList<>();
+        status.workers().stream()
+                .filter(worker -> worker.state() == ClusterStatus.State.FAILED)
+                .forEach(worker -> problems.add(new Problem(
+                        "worker %s at %s has failed, and its last heartbeat was %d s ago; check its log and start it again"
+                                .formatted(worker.id(), worker.address(), worker.heartbeatAgeMillis() / 1000))));
+        Map<String, Problem> problemsByCause = new LinkedHashMap<>();
+        Stream.concat(status.explainLogOutage().map(Problem::new).stream(), streamDataflowProblems())
+                .forEach(problem -> problemsByCause.putIfAbsent(
+                        problem.description().replaceAll("(^| )\\d[\\d.:-]*", ""), problem));
+        problems.addAll(problemsByCause.values());
         for (QueryProgress query : listQueryProgress()) {
-            Stream<String> suspension = Stream.ofNullable(query.entry().suspension())
-                    .map(reason -> "is %s: %s".formatted(query.formatState(), reason));
-            Stream.concat(suspension, query.describeMissingResults())
-                    .forEach(problem -> problems.add(
-                            "query %s %s".formatted(query.entry().query().name(), problem)));
+            String subject = "query " + query.entry().query().name();
+            query.findSuspension("%s is %s: ".formatted(subject, query.formatState()))
+                    .ifPresent(problems::add);
+            query.describeMissingResults().forEach(phrase -> problems.add(new Problem(subject + " " + phrase)));
         }
-        return problems.stream().distinct().toList();
+        return problems;
+    }
+
+    private Stream<Problem> streamDataflowProblems() {
+        return catalog.dataflows().values().stream()
+                .filter(dataflow -> !dataflow.isSideOutputPass())
+                .map(dataflow -> DataflowProgress.of(dataflow, status))
+                .flatMap(progress -> Stream.concat(
+                        progress.findProblem().stream(),
+                        progress.describeExcludedRecords().stream().map(Problem::new)));
     }
 
     private List<QueryProgress> listQueryProgress() {
@@ -164,6 +193,11 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                         row -> row.progress().countErrors(row.entry().query().id()))
                 .addInteger("active_workers", row -> row.progress().getActiveWorkerCount())
                 .addInteger("copies", row -> row.progress().getCopyCount())
+                .addText("owner", row -> row.entry().owner())
+                .addDecimal("estimated_cpu_percent", row -> row.getFigures().cpuPercent())
+                .addInteger("state_bytes", row -> row.getFigures().stateBytes())
+                .addDecimal("rows_per_second", row -> row.getFigures().rowsPerSecond())
+                .addInteger("latency_millis", QueryProgress::computeLatencyMillis)
                 .build();
     }
 
@@ -202,6 +236,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addInteger("lag", row -> DataflowProgress.computeLag(row.partition()))
                 .addInteger("stalled_millis", row -> row.partition().stalledMillis())
                 .addBoolean("blocking", Row::blocking)
+                .addBoolean("silent", row -> StallDiagnosis.isSilent(row.partition()))
                 .build();
     }
 

@@ -3,6 +3,8 @@ package io.bullpen.session.value;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.sql.ValueText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds a {@link ResultTable} with one row per element, column by column. */
 public final class ResultTableBuilder<T> {
     private static final SqlType TIME_TYPE = SqlType.ofTimestamp(6);
+    private static final SqlType DECIMAL_TYPE = SqlType.ofDecimal(18, 2);
 
     private final List<T> elements;
     private final List<Column> columns = new ArrayList<>();
@@ -40,6 +43,16 @@ public final class ResultTableBuilder<T> {
         return addColumn(name, SqlType.BIGINT, element -> {
             Number value = getter.getValue(element);
             return value == null ? null : value.longValue();
+        });
+    }
+
+    /** Adds a number that is rounded to two fractional digits. */
+    public ResultTableBuilder<T> addDecimal(String name, Getter<T, Double> getter) {
+        return addColumn(name, DECIMAL_TYPE, element -> {
+            Double value = getter.getValue(element);
+            return value == null
+                    ? null
+                    : BigDecimal.valueOf(value).setScale(DECIMAL_TYPE.scale(), RoundingMode.HALF_UP);
         });
     }
 

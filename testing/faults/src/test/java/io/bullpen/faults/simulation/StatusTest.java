@@ -2,12 +2,15 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.SqlEngine;
+import io.bullpen.session.status.Problem;
 import io.bullpen.session.status.QueryProgress;
 import io.bullpen.session.status.StatusViews;
 import java.time.InstantSource;
@@ -147,13 +150,72 @@ class StatusTest extends ClusterFixture {
                 .isGreaterThan(490);
     }
 
+    @Test
+    void measuresOutputRateAndStateOfEachQuery() {
+        execute("CREATE QUERY names AS SELECT name FROM events");
+        runFeed(5000);
+        long earlierCount = countRows("names");
+        runFeed(10_000);
+
+        assertThat(getFigures("names").rowsPerSecond())
+                .isCloseTo((countRows("names") - earlierCount) / 10.0, withinPercentage(10));
+        assertThat(getFigures("names").stateBytes()).isZero();
+        assertThat(getFigures("totals").stateBytes()).isPositive();
+    }
+
+    @Test
+    void suggestsStatementThatReleasesResultsOfSilentTable() {
+        simulator.runFor(5000);
+        long earlierCount = countRows("totals");
+
+        execute(getViews().listProblems().getFirst().remedy());
+        simulator.runFor(2000);
+
+        assertThat(countRows("totals")).isGreaterThan(earlierCount);
+    }
+
+    @Test
+    void suggestsStatementThatResumesSuspendedQuery() {
+        execute("CREATE QUERY \"Limited-1\" WITH ('max-output-rate' = '1') AS SELECT name FROM events");
+        runFeed(5000);
+        assertThat(getProgress("Limited-1").formatState()).isEqualTo("suspended");
+
+        execute(getViews().listProblems().getFirst().remedy());
+        runFeed(20_000);
+
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void namesFailedWorkerUntilItReturns() {
+        cluster.getProcess("worker").kill();
+        runFeed(3000);
+        assertThat(listProblems()).anyMatch(problem -> problem.matches("worker worker at .* has failed.*"));
+
+        cluster.restartNode("worker");
+        runFeed(10_000);
+        assertThat(listProblems()).isEmpty();
+    }
+
     private long countRows(String name) {
         QueryProgress query = getProgress(name);
         return query.progress().countRows(query.entry().query().id());
     }
 
+    private QueryFigures getFigures(String name) {
+        QueryProgress query = getProgress(name);
+        return query.progress()
+                .status()
+                .figuresByQuery()
+                .get(query.entry().query().id());
+    }
+
+    private StatusViews getViews() {
+        return new StatusViews(getCatalog(), cluster.findLeader().orElseThrow().getStatus());
+    }
+
     private List<String> listProblems() {
-        return new StatusViews(getCatalog(), cluster.findLeader().orElseThrow().getStatus()).listProblems();
+        return getViews().listProblems().stream().map(Problem::formatText).toList();
     }
 
     private void assertReports(String query, String expectedText) {

@@ -1,6 +1,6 @@
 import { fetchJson, fetchView } from "../api.js";
 import { createChartBlock, drawSamples } from "../charts.js";
-import { createBlock, createCard, formatCompact, updateChildren } from "../dom.js";
+import { createBlock, createCard, createEditorLink, createElement, formatCompact, updateChildren } from "../dom.js";
 import { createWatermarkChart } from "./watermarks.js";
 import { createBalanceChart } from "./workers.js";
 
@@ -12,14 +12,15 @@ export function openOverview(_, signal) {
   const balanceChart = createBalanceChart();
 
   async function refresh() {
-    const [overview, partitions, tasks] = await Promise.all([
+    const [overview, partitions, tasks, workers] = await Promise.all([
       fetchJson("overview", signal),
       fetchView("watermarks", signal),
       fetchView("tasks", signal),
+      fetchView("workers", signal),
     ]);
     const { samples } = overview;
     updateChildren(banners, ...createBanners(overview));
-    updateChildren(tiles, ...createTiles(overview));
+    updateChildren(tiles, ...createTiles(overview), createWorkerTile(workers));
     drawSamples(rates, samples, { records: (sample) => sample.acceptedRate, results: (sample) => sample.outputRate });
     drawSamples(latency, samples, { seconds: getLatencySeconds });
     drawSamples(lag, samples, { records: (sample) => sample.lagRecords });
@@ -49,14 +50,35 @@ function getLatencySeconds({ latencyMillis }) {
 
 function createBanners({ problems, queryCount }) {
   if (problems.length > 0) {
-    return problems.map((problem) => createBlock("banner warning", problem));
+    return problems.map(({ description, remedy }) =>
+      createBlock("banner warning", description, ...(remedy ? createRemedy(remedy) : [])),
+    );
   }
   return queryCount > 0
     ? [createBlock("banner success", "All queries are running.")]
     : [createBlock("banner muted", "There is no query yet. Run CREATE QUERY on the SQL page.")];
 }
 
-function createTiles({ samples, queryCount, workerCount }) {
+function createRemedy(sql) {
+  return [":", createElement("pre", {}, sql), createEditorLink(sql, "Open in the SQL editor")];
+}
+
+function createWorkerTile(workers) {
+  const running = workers.filter((worker) => worker.state !== "failed");
+  const roles = [...Map.groupBy(running, (worker) => worker.role)].map(
+    ([role, members]) => `${members.length} ${role}`,
+  );
+  return createCard(
+    "Workers",
+    createBlock(
+      running.length < workers.length ? "figure warning" : "figure",
+      `${running.length} of ${workers.length}`,
+    ),
+    createBlock("muted", roles.join(", ")),
+  );
+}
+
+function createTiles({ samples, queryCount }) {
   const sample = samples.at(-1);
   const values = {
     "Records per second": sample.acceptedRate,
@@ -64,7 +86,6 @@ function createTiles({ samples, queryCount, workerCount }) {
     "Latency, seconds": getLatencySeconds(sample),
     "Late per second": sample.lateRate,
     Queries: queryCount,
-    Workers: workerCount,
   };
   return Object.entries(values).map(([title, value]) =>
     createCard(title, createBlock("figure", value === null ? "–" : formatCompact(value))),

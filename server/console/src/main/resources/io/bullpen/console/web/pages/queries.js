@@ -1,6 +1,33 @@
 import { executeSql, fetchJson, fetchView, quoteIdentifier } from "../api.js";
-import { createBlock, createCard, createElement, createStateBadge, createTable, updateChildren } from "../dom.js";
+import {
+  createBlock,
+  createCard,
+  createEditorLink,
+  createElement,
+  createFilter,
+  createStateBadge,
+  createTable,
+  updateChildren,
+} from "../dom.js";
 import { createPlanDiagram } from "../plan.js";
+
+const TITLES_BY_COLUMN = {
+  name: "Name",
+  state: "Status",
+  owner: "Owner",
+  estimated_cpu_percent: "CPU, % (estimate)",
+  state_bytes: "State, bytes",
+  rows_per_second: "Rows per second",
+  latency_millis: "Latency, ms",
+  error_rows: "Errors",
+  dataflow: "Dataflow",
+  copies: "Copies",
+};
+
+const compareText = new Intl.Collator("en", { numeric: true }).compare;
+
+/** Outlasts a visit to the page of one query. */
+let order = { column: "name", descending: false };
 
 export function openQueries(name, signal) {
   return name ? openQuery(name, signal) : openQueryList(signal);
@@ -8,34 +35,57 @@ export function openQueries(name, signal) {
 
 function openQueryList(signal) {
   const table = createBlock("scroll");
-  const filter = createElement("input", {
-    type: "search",
-    placeholder: "Filter by name or state",
-    oninput: renderRows,
-  });
+  const filter = createFilter("Filter by name, status or owner", renderRows);
   let queries = [];
 
   function renderRows() {
-    updateChildren(
-      table,
-      createQueryTable(queries.filter((query) => `${query.name} ${query.state}`.includes(filter.value))),
+    table.replaceChildren(createSortedTable());
+  }
+
+  function createSortedTable() {
+    const matches = queries.filter((query) => filter.matchesText(`${query.name} ${query.state} ${query.owner}`));
+    return createQueryTable(Object.keys(TITLES_BY_COLUMN).map(createSortButton), matches.sort(compareQueries));
+  }
+
+  function createSortButton(column) {
+    const selected = column === order.column;
+    const onclick = () => {
+      order = { column, descending: selected ? !order.descending : typeof queries[0]?.[column] !== "string" };
+      renderRows();
+      document.getElementById(`sort-${column}`).focus();
+    };
+    const arrow = order.descending ? " ↓" : " ↑";
+    return createElement(
+      "button",
+      { className: "sort", id: `sort-${column}`, onclick },
+      TITLES_BY_COLUMN[column],
+      selected ? arrow : "",
     );
   }
 
   async function refresh() {
     queries = await fetchView("queries", signal);
-    renderRows();
+    updateChildren(table, createSortedTable());
   }
 
-  return { elements: [createCard("Queries", createBlock("toolbar", filter), table)], refresh };
+  return { elements: [createCard("Queries", createBlock("toolbar", filter.element), table)], refresh };
+}
+
+/** A figure that is not measured yet is last in both directions. */
+function compareQueries(leftQuery, rightQuery) {
+  const [left, right] = [leftQuery[order.column], rightQuery[order.column]];
+  if (left === null || right === null) {
+    return (left === null) - (right === null);
+  }
+  return (typeof left === "string" ? compareText(left, right) : left - right) * (order.descending ? -1 : 1);
 }
 
 function openQuery(name, signal) {
   const status = createBlock("scroll");
+  const details = createElement("div");
   const definition = createElement("pre");
   const plan = createElement("div");
-  const subscription = `SUBSCRIBE ${quoteIdentifier(name)}`;
-  const link = createElement("a", { href: `#sql/${encodeURIComponent(subscription)}` }, "Subscribe in the SQL editor");
+  const link = createEditorLink(`SUBSCRIBE ${quoteIdentifier(name)}`, "Subscribe in the SQL editor");
 
   async function refresh() {
     const [queries, { sql }, messages] = await Promise.all([
@@ -43,14 +93,16 @@ function openQuery(name, signal) {
       fetchJson(`query?${new URLSearchParams({ name })}`, signal),
       Array.fromAsync(executeSql(`EXPLAIN QUERY ${quoteIdentifier(name)}`, signal)),
     ]);
-    updateChildren(status, createQueryTable(queries.filter((query) => query.name === name)));
+    const matches = queries.filter((query) => query.name === name);
+    updateChildren(status, createQueryTable(Object.values(TITLES_BY_COLUMN), matches));
+    updateChildren(details, ...matches.flatMap(createDetails));
     updateChildren(definition, sql);
     updateChildren(plan, ...createPlanDiagram(messages.flatMap((message) => message.rows ?? []).flat()));
   }
 
   return {
     elements: [
-      createCard("Query", status),
+      createCard("Query", status, details),
       createCard("Definition", definition, createBlock("toolbar", link)),
       createCard("Plan", plan),
     ],
@@ -59,17 +111,21 @@ function openQuery(name, signal) {
   };
 }
 
-function createQueryTable(queries) {
-  return createTable(
-    ["Name", "State", "Partitioning", "Topic", "Committed up to", "Rows", "Detail"],
-    queries.map((query) => [
-      createElement("a", { href: `#queries/${encodeURIComponent(query.name)}` }, query.name),
-      createStateBadge(query.state),
-      query.strategy,
-      query.topic,
-      query.committed_time,
-      query.rows,
-      query.detail,
-    ]),
-  );
+function createDetails({ rows, topic, committed_time, detail }) {
+  const progress = `${rows.toLocaleString("en")} rows in ${topic}${committed_time ? `, committed up to ${committed_time}` : ""}`;
+  return [createElement("p", { className: "muted" }, progress), detail ? createBlock("banner warning", detail) : ""];
+}
+
+function createQueryTable(titles, queries) {
+  const rows = queries.map((query) => {
+    const href = `#queries/${encodeURIComponent(query.name)}`;
+    const detailLink = query.detail ? createElement("a", { href, title: query.detail }, " detail") : "";
+    const cells = {
+      ...query,
+      name: createElement("a", { href }, query.name),
+      state: createElement("span", {}, createStateBadge(query.state), detailLink),
+    };
+    return Object.keys(TITLES_BY_COLUMN).map((column) => cells[column]);
+  });
+  return createTable(titles, rows);
 }

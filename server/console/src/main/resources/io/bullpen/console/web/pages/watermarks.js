@@ -14,7 +14,7 @@ export function openWatermarks(_, signal) {
       row.table,
       row.dataflow,
       row.partition,
-      row.blocking ? createBadge("blocking", "warning") : null,
+      row.blocking || row.silent ? createBadge(row.blocking ? "blocking" : "silent", "warning") : null,
       row.watermark ?? "none",
       row.stalled_millis,
       row.offset,
@@ -29,13 +29,17 @@ export function openWatermarks(_, signal) {
 export function createWatermarkChart() {
   const chart = createChartBlock();
   return {
-    element: createCard("Watermarks: seconds behind the newest partition (amber is blocking)", chart),
+    element: createCard("Watermarks: seconds behind the newest partition (amber is blocking or silent)", chart),
     drawPartitions(partitions) {
       const dataflows = [...Map.groupBy(partitions, (row) => row.dataflow).values()];
-      const formatLabel = (row) => (dataflows.length > 1 ? `${row.table} ${row.partition}` : row.partition);
+      const hasSeveralTables = partitions.some((row) => row.table !== partitions[0].table);
+      const formatLabel = (row) => (hasSeveralTables ? `${row.table} ${row.partition}` : row.partition);
+      const bars = dataflows.flatMap((rows) => createBars(rows, formatLabel));
+      // A partition that several dataflows read has the longest of their bars.
+      const barsByLabel = Map.groupBy(bars, (bar) => bar.label);
       drawBars(
         chart,
-        dataflows.flatMap((rows) => createBars(rows, formatLabel)),
+        [...barsByLabel.values()].map((group) => group.sort((left, right) => right.value - left.value)[0]),
       );
     },
   };
@@ -48,6 +52,6 @@ function createBars(partitions, formatLabel) {
   return partitions.map((row) => ({
     label: formatLabel(row),
     value: (row.watermark ? newestMillis - parseEpochMillis(row.watermark) : row.stalled_millis) / 1000,
-    color: row.blocking ? "warning" : "accent",
+    color: row.blocking || row.silent ? "warning" : "accent",
   }));
 }

@@ -17,18 +17,42 @@ export function openWorkers(_, signal) {
       output_rows: "Results",
       state_bytes: "State, bytes",
     };
-    const rows = workers.map(({ worker, address, state, role, threads }) => {
+    const rows = workers.map(({ worker, address, state, role, threads, standby_tasks }) => {
       const ownTasks = tasks.filter((task) => task.worker === worker);
       const totals = Object.keys(titlesByColumn).map((column) => ownTasks.reduce((sum, task) => sum + task[column], 0));
-      return [worker, address, createStateBadge(state), role, threads, ownTasks.length, ...totals];
+      return [
+        worker,
+        address,
+        createStateBadge(state),
+        state === "failed" ? null : role,
+        threads,
+        ownTasks.length,
+        standby_tasks,
+        ...totals,
+      ];
     });
     updateChildren(
       table,
-      createTable(["Worker", "Address", "State", "Role", "Threads", "Tasks", ...Object.values(titlesByColumn)], rows),
+      createTable(
+        [
+          "Worker",
+          "Address",
+          "State",
+          "Role",
+          "Threads",
+          "Active tasks",
+          "Standby tasks",
+          ...Object.values(titlesByColumn),
+        ],
+        rows,
+      ),
     );
   }
 
-  return { elements: [chart.element, createCard("Workers, with totals since their tasks started", table)], refresh };
+  return {
+    elements: [chart.element, createCard("Workers, with totals since their active tasks started", table)],
+    refresh,
+  };
 }
 
 /** Shows the share of the last few seconds for which each task was busy. */
@@ -45,14 +69,15 @@ export function createBalanceChart() {
   }
 
   return {
-    element: createCard("Worker balance: busy time of each task, percent", chart),
+    element: createCard("Worker balance: busy time of each active task, percent", chart),
     drawTasks(tasks) {
       const busyMillis = new Map(tasks.map((task) => [formatTaskId(task), task.busy_millis]));
       readings = [...readings, { timeMillis: performance.now(), busyMillis }].slice(-READING_COUNT);
+      const hasSeveralDataflows = tasks.some((task) => task.dataflow !== tasks[0].dataflow);
       drawBars(
         chart,
         tasks.map((task) => ({
-          label: `${task.worker} #${task.task}`,
+          label: `${task.worker} #${hasSeveralDataflows ? `${task.dataflow}.` : ""}${task.task}`,
           value: computeBusyPercent(task),
           color: "secondary",
         })),

@@ -1,0 +1,64 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.environment.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the time of a graph's operators, each without the operators that it calls. */
+final class OperatorTimer {
+    private static final long HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private final IdentityHashMap<List<Integer>, Counter> countersByQueryIds = new IdentityHashMap<>();
+    private Counter current = getCounter(List.of());
+    private Map<Integer, Long> inheritedNanos = Map.of();
+    private @Nullable Scheduler clock;
+    private long lastSwitchNanos;
+    private long lastDecayNanos;
+
+    /** The time of the operators of one plan node. */
+    static final class Counter {
+        private long nanos;
+    }
+
+    /** Returns the counter of {@code queryIds}, which may grow while the graph is built. */
+    Counter getCounter(List<Integer> queryIds) {
+        return countersByQueryIds.computeIfAbsent(queryIds, _ -> new Counter());
+    }
+
+    /** Reports the result of the previous plan until this one has a timed step. */
+    void inheritResult(OperatorTimer previous) {
+        inheritedNanos = previous.computeNanosByQuery();
+    }
+
+    /** Measures with {@code newClock}, or not at all if it is null. No operator may be running. */
+    void setClock(@Nullable Scheduler newClock) {
+        clock = newClock;
+        if (Math.abs(lastSwitchNanos - lastDecayNanos) >= HALF_LIFE_NANOS) {
+            lastDecayNanos = lastSwitchNanos;
+            countersByQueryIds.values().forEach(counter -> counter.nanos /= 2);
+        }
+    }
+
+    /** Adds the following time to {@code next}, and returns the counter to switch back to. */
+    Counter switchCounter(Counter next) {
+        Counter previous = current;
+        if (clock != null) {
+            long nowNanos = clock.getElapsedNanos();
+            previous.nanos += nowNanos - lastSwitchNanos;
+            lastSwitchNanos = nowNanos;
+            current = next;
+        }
+        return previous;
+    }
+
+    Map<Integer, Long> computeNanosByQuery() {
+        Map<Integer, Long> nanosByQuery = new HashMap<>();
+        countersByQueryIds.forEach((queryIds, counter) ->
+                queryIds.forEach(id -> nanosByQuery.merge(id, counter.nanos / queryIds.size(), Long::sum)));
+        return nanosByQuery.values().stream().anyMatch(nanos -> nanos > 0) ? nanosByQuery : inheritedNanos;
+    }
+}
