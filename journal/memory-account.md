@@ -88,6 +88,30 @@ The survivor of the kill still exhausted its heap, because its steps and read-ah
 They now shrink with the account, and one worker of 160 MiB then finished with all the state and verified output, in one run of 344 s.
 Stress seeds 0 to 11 passed without a worker's exit. In eleven of them, a task stopped at least once, which restarts the unrelated query too.
 
+## When a worker must exit
+
+A review of that design found that the reserve covers only the first exhaustion. After it, any allocation can fail, and much code hides the error.
+
+| thread | effect of the error |
+| --- | --- |
+| heartbeats, catalog, a task's close actions | none hidden: the process exits |
+| a callback of a future | it is lost, so a task or the catalog reader waits forever while heartbeats continue |
+| a class initializer | the class stays unusable, and queries that need it are failed |
+| Netty, sending | it is logged, and the next message follows a part of this one |
+| Netty, receiving with TLS | the channel stays active while it closes, so later bytes were decoded after the gap |
+
+| option | verdict |
+| --- | --- |
+| Exit at every `OutOfMemoryError` | Rejected. One string of 144 MB would end each worker in turn. |
+| Catch it at every such site | Rejected. Many are in the JDK and the libraries, and a handler allocates too. |
+| A second soft reference, whose clearing ends the process | Rejected. A failure between the two goes unnoticed. |
+| **Infer from the collections which allocations can have failed** | Chosen. |
+
+An allocation fails only after two full collections that leave no room for it, and the JVM queues their notifications outside the heap.
+While they leave 256 KiB, only large arrays fail. The account allocates none, the array pool and the plan cache allocate before they change,
+and a page store ends with its task. Otherwise the worker exits. That takes a moment, so both faults of the transport were fixed as well.
+`HeapMonitorTest` hides the error in a future. The fault test's nodes had run with the default collector and `ExitOnOutOfMemoryError`, and now get the shipped options.
+
 ## The cost of paging
 
 Mix 3 with 8 threads and 13 GiB began to page at 2.5 GB of state, and loading keys took 62% of the samples. Half of the live heap was

@@ -31,6 +31,9 @@ final class InboundConnection extends ByteToMessageDecoder {
     private byte @Nullable [] message;
     private int receivedBytes;
 
+/** A TLS channel stays active for a while after it is closed. A later message would follow a gap, or start inside a frame. */
+private boolean failed;
+
     InboundConnection(TransportSettings settings, LongFunction<InboundLink> linksById) {
         this.settings = settings;
         this.linksById = linksById;
@@ -44,7 +47,7 @@ final class InboundConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-        if (!context.channel().isActive()) {
+        if (failed || !context.channel().isActive()) {
             input.skipBytes(input.readableBytes());
             return;
         }
@@ -58,6 +61,7 @@ final class InboundConnection extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+failed = true;
         if (cause instanceof CorruptedFrameException || cause.getCause() instanceof SSLException) {
             LOGGER.warn("Refusing the connection from {}: {}", context.channel().remoteAddress(), cause.getMessage());
         } else if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {

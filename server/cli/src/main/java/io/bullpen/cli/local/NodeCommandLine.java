@@ -20,13 +20,11 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
 
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
-        List<String> options = new ArrayList<>(readOptionFile("common"));
-        options.addAll(readOptionFile(node.role() == Role.WORKER ? "worker" : "node"));
+        List<String> options = new ArrayList<>(node.role().listJavaOptions());
         options.add("-Xmx" + chooseHeapSize());
         if (node.role() == Role.BROKER) {
             options.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
         }
-        options.addAll(readOptionFile(node.role() == Role.COORDINATOR ? "coordinator" : "collector"));
         if (node.role() != Role.COORDINATOR && topology.pinWorkers()) {
             // A node with cores of its own gets its memory at the start too, so that no step waits for page faults.
             options.addAll(List.of("-Xms" + chooseHeapSize(), "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
@@ -34,19 +32,6 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         String extra = System.getenv().getOrDefault("BULLPEN_" + node.role() + "_JAVA_OPTIONS", "");
         Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
         return options;
-    }
-
-    /** Reads one of the argument files that the {@code bullpen} script also passes to {@code java}. */
-    private static List<String> readOptionFile(String name) {
-        try (InputStream file =
-                Objects.requireNonNull(NodeCommandLine.class.getResourceAsStream("/jvm/" + name + ".options"))) {
-            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     List<String> listArguments() {

@@ -1,5 +1,6 @@
 package io.bullpen.cli.node;
 
+import javax.management.Notification;
 import com.sun.management.GarbageCollectionNotificationInfo;
 import io.bullpen.dataflow.memory.MemoryAccount;
 import java.lang.management.GarbageCollectorMXBean;
@@ -15,7 +16,10 @@ import java.util.stream.Stream;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
 
-/** Observes the live heap of this process. */
+/**
+ * Observes the live heap of a worker, and ends the process if a small allocation may have failed. That can happen on any
+ * thread, where a future, an event loop or a class initializer would hide the error and leave its work undone.
+ */
 final class HeapMonitor {
     /** Of the old generation, beyond which every collection is a full one. */
     private static final int MAX_LIVE_PERCENT = 90;
@@ -26,7 +30,15 @@ final class HeapMonitor {
     private static final int RESERVE_DIVISOR = 20;
     private static final int MAX_RESERVE_BYTES = 128 << 20;
 
-    private HeapMonitor() {}
+    /** Only arrays are this large, and each is allocated where its failure stops just a task or a connection. */
+private static final int LARGE_ARRAY_BYTES = 256 << 10;
+
+private final MemoryAccount account;
+private final long oldBytes = getOldGenerationBytes();
+private int overflowCount;
+private boolean lastCollectionLeftNoRoom;
+
+private HeapMonitor(MemoryAccount account) { this.account = account; }
 
     /** Counts at most seven eighths of the heap, for collectors whose generations have no fixed size. */
     static long getOldGenerationBytes() {
@@ -39,45 +51,47 @@ final class HeapMonitor {
 
     /** Tells {@code account} what each full collection shows. */
     static void monitorHeap(MemoryAccount account) {
-        long oldBytes = getOldGenerationBytes();
-        account.setHeapReserveBytes((int) Math.min(oldBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES));
-        AtomicInteger overflowCount = new AtomicInteger();
-        addListener(liveBytes -> {
-            account.reconcileWithHeap(oldBytes * MAX_LIVE_PERCENT / 100 - liveBytes);
-            if (liveBytes < oldBytes) {
-                overflowCount.set(0);
-            } else if (overflowCount.incrementAndGet() % MAX_OVERFLOW_COUNT == 0) {
-                account.declareExhaustion();
-            }
-        });
-    }
+        HeapMonitor monitor = new HeapMonitor(account);
+account.setHeapReserveBytes((int) Math.min(monitor.oldBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES));
+for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+((NotificationEmitter) collector).addNotificationListener((notification, _) -> monitor.onNotification(notification), null, null);
+}
+// The first notification initializes classes, which a full heap would make unusable.
+System.gc();
+}
 
-    /** Passes the bytes that each full collection leaves to {@code listener}, on a thread of the JVM. */
-    private static void addListener(LongConsumer listener) {
-        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            ((NotificationEmitter) collector)
-                    .addNotificationListener(
-                            (notification, _) -> {
-                                var collection = GarbageCollectionNotificationInfo.from(
-                                        (CompositeData) notification.getUserData());
-                                if (collection.getGcAction().equals("end of major GC")) {
-                                    listener.accept(
-                                            sumHeapBytes(collection.getGcInfo().getMemoryUsageAfterGc()));
-                                }
-                            },
-                            null,
-                            null);
-        }
-    }
+/** Runs on a thread of the JVM, which ignores failures. */
+private void onNotification(Notification notification) {
+try {
+var collection = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+if (collection.getGcAction().equals("end of major GC")) {
+onFullCollection(collection.getGcInfo().getMemoryUsageAfterGc());
+}
+} catch (RuntimeException | Error failure) {
+NodeLifecycle.exitOnFailure(failure);
+}
+}
 
-    private static long sumHeapBytes(Map<String, MemoryUsage> usageByPool) {
-        return streamHeapPools()
-                .mapToLong(pool ->
-                        Objects.requireNonNull(usageByPool.get(pool.getName())).getUsed())
-                .sum();
-    }
+private void onFullCollection(Map<String, MemoryUsage> usageByPool) {
+long liveBytes = streamHeapPools().mapToLong(pool -> Objects.requireNonNull(usageByPool.get(pool.getName())).getUsed()).sum();
+long freeEdenBytes = usageByPool.entrySet().stream().filter(pool -> pool.getKey().contains("Eden"))
+.mapToLong(pool -> pool.getValue().getCommitted() - pool.getValue().getUsed()).sum();
+boolean leftNoRoom = Math.max(oldBytes - liveBytes, freeEdenBytes) < LARGE_ARRAY_BYTES;
+// An allocation fails only after two full collections, of which the second frees the reserve.
+if (leftNoRoom && lastCollectionLeftNoRoom) {
+throw new OutOfMemoryError("the heap is full with %d live bytes; add workers or heap".formatted(liveBytes));
+}
+lastCollectionLeftNoRoom = leftNoRoom;
 
-    private static Stream<MemoryPoolMXBean> streamHeapPools() {
+account.reconcileWithHeap(oldBytes * MAX_LIVE_PERCENT / 100 - liveBytes);
+if (liveBytes < oldBytes) {
+overflowCount = 0;
+} else if (++overflowCount % MAX_OVERFLOW_COUNT == 0 || leftNoRoom) {
+account.declareExhaustion();
+}
+}
+
+private static Stream<MemoryPoolMXBean> streamHeapPools() {
         return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP);
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.faults.process;
 
+import io.bullpen.cli.local.Role;
 import io.bullpen.cli.BullpenCommand;
 import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
@@ -119,7 +120,7 @@ final class TestCluster implements Closeable {
                 "worker-" + nextWorkerNumber++,
                 sandbox.createHost(),
                 options.workerHeap,
-                List.of("worker", "--threads=" + options.threadCount)));
+                Role.WORKER, List.of("--threads=" + options.threadCount)));
         return workers.getLast();
     }
 
@@ -158,7 +159,7 @@ final class TestCluster implements Closeable {
                     "broker-" + (index + 1),
                     hosts.get(index),
                     options.directory,
-                    listJavaOptions("1g", "warn"),
+                    listJavaOptions(Role.BROKER, "1g", "warn"),
                     Stream.concat(
                                     program.stream(),
                                     Stream.of(
@@ -175,25 +176,22 @@ final class TestCluster implements Closeable {
         int sqlPort = allocatePort();
         int httpPort = allocatePort();
         TestNode node = createEngineNode(
-                id, host, "512m", List.of("coordinator", "--sql-port=" + sqlPort, "--http-port=" + httpPort));
+                id, host, "512m", Role.COORDINATOR, List.of("--sql-port=" + sqlPort, "--http-port=" + httpPort));
         coordinators.add(new CoordinatorNode(
                 node, host.address() + ":" + sqlPort, "https://" + host.address() + ":" + httpPort, credentials));
     }
 
-    private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, List<String> roleArguments) {
-        List<String> arguments = new ArrayList<>(roleArguments);
-        arguments.addFirst(BullpenCommand.class.getName());
+    private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, Role role, List<String> roleArguments) {
+List<String> arguments = new ArrayList<>(List.of(BullpenCommand.class.getName(), role.getCommandName()));
+arguments.addAll(roleArguments);
         arguments.add("--credentials=" + credentialsDirectory);
         arguments.addAll(
                 List.of("--id=" + id, "--port=" + allocatePort(), "--kafka=" + bootstrapServers, "--kafka-timeout=5m"));
-        return new TestNode(id, host, options.directory, listJavaOptions(heapSize, "error"), arguments);
+        return new TestNode(id, host, options.directory, listJavaOptions(role, heapSize, "error"), arguments);
     }
 
-    private List<String> listJavaOptions(String heapSize, String logLevel) {
-        return Stream.concat(
-                        Stream.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel),
-                        options.javaOptions.stream())
-                .toList();
+    private List<String> listJavaOptions(Role role, String heapSize, String logLevel) {
+return Stream.of(role.listJavaOptions(), List.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel), options.javaOptions).flatMap(List::stream).toList();
     }
 
     private int allocatePort() {

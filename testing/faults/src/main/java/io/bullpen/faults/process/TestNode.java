@@ -28,11 +28,7 @@ final class TestNode {
         this.host = host;
         this.directory = directory;
         command.addAll(host.commandPrefix());
-        command.addAll(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError"));
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(javaOptions);
         command.addAll(arguments);
         command.addAll(List.of(
