@@ -89,7 +89,15 @@ abstract class ClusterFixture {
         }
     }
 
-    Catalog getCatalog() {
+    /** Runs the feed, and requires after each event that the output of {@code query} is current. */
+void runFeedWithCurrentOutput(String query, int durationMillis) {
+for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+runFeed(100);
+assertOutputIsCurrent(query);
+}
+}
+
+Catalog getCatalog() {
         return cluster.findLeader().orElseThrow().getCatalog();
     }
 

@@ -54,8 +54,21 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
     }
 
-    @Test
-    void verifiesAFailedQueryUpToTheEndOfEachPartition() {
+    /** The feed has 20 events per second, and {@code totals} has a row for each. */
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void keepsTheOtherQueriesCurrentWhenATopicRefusesWrites(boolean deleted) {
+if (deleted) { log.deleteTopic(TOPIC); } else { log.setWritable(TOPIC, false); }
+
+for (int round = 0; round < 40; round++) {
+runFeed(100);
+assertThat(countRecords("events") - countRecords("bullpen.results.totals")).isLessThan(2 * 20);
+}
+
+assertThat(getProgress("sums").formatState()).isEqualTo("failed");
+}
+
+@Test void verifiesAFailedQueryUpToTheEndOfEachPartition() {
         failWithPartialOutput();
 
         assertThat(verifyOutput().differences()).isEmpty();

@@ -121,10 +121,14 @@ class QuerySuspensionTest extends ClusterFixture {
     void limitsAQueryWhoseReplacementIsPending() {
         String replacement = BARS.replace("COUNT(*)", "MAX(event_time)").replace("'30'", "'10'");
         execute("CREATE QUERY actual WITH ('max-state' = '1 MB') AS " + BARS);
-        runFeed(3000);
-        execute("CREATE OR REPLACE QUERY actual AS " + replacement);
+        execute("CREATE QUERY unrelated AS SELECT event_time FROM events");
+runFeed(3000);
+execute("CREATE OR REPLACE QUERY actual AS " + replacement);
 
-        exceedLimit();
+appendLargeKeys();
+runFeedWithCurrentOutput("unrelated", 4000);
+
+assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
 
         assertThat(getStateBytes()).isZero();
         execute("CREATE QUERY expected WITH ('start' = 'earliest') AS " + replacement);
@@ -144,12 +148,16 @@ class QuerySuspensionTest extends ClusterFixture {
 
     private void exceedLimit() {
         assertThat(getProgress("actual").formatState()).isEqualTo("running");
-        for (int key = 0; key < 300; key++) {
-            appendEvent(key % 2, key + "x".repeat(10_000), 0);
-        }
-        runFeed(4000);
-        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
-    }
+        appendLargeKeys();
+runFeed(4000);
+assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+}
+
+private void appendLargeKeys() {
+for (int key = 0; key < 300; key++) {
+appendEvent(key % 2, key + "x".repeat(10_000), 0);
+}
+}
 
     private long getStateBytes() {
         return getProgress("actual").progress().tasks().stream()
