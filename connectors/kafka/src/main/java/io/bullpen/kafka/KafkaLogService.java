@@ -213,6 +213,13 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
+        return callOnIdleSession(
+                "describe %d topics".formatted(topics.size()),
+                session -> session.callWithRetries(() -> session.getMetadata().selectMissingTopics(topics)));
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return callOnIdleSession(
                 "list the offsets of topic \"%s\"".formatted(topic),

@@ -48,6 +48,11 @@ final class DryRunLog implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
+        return log.selectMissingTopics(topics);
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return log.listOffsets(topic);
     }

@@ -60,6 +60,13 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
+        return sendRequest(() -> topics.stream()
+                .filter(topic -> log.describeTopic(topic).isEmpty())
+                .toList());
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return sendRequest(() -> log.getPartitions(topic).stream()
                 .map(SimulatedPartition::getOffsets)

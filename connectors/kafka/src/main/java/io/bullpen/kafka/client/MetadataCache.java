@@ -161,6 +161,11 @@ public final class MetadataCache {
         return existing;
     }
 
+    /** A topic that this client may not describe does not count as missing. */
+    public List<String> selectMissingTopics(List<String> topics) {
+        return List.copyOf(fetchMetadata(getAnyBroker(), topics).topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+    }
+
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */
     public PartitionLeader getLeader(LogPartition partition) {
         PartitionLeader leader = leaders.get(partition);

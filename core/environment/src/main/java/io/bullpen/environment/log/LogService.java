@@ -21,6 +21,9 @@ public interface LogService extends AutoCloseable {
     /** Like {@link #describeTopic}, but waits a few seconds for a missing topic, which may have just been created. */
     CompletableFuture<Optional<TopicDescription>> awaitTopic(String topic);
 
+    /** Returns those {@code topics} that are known not to exist, with one request. */
+    CompletableFuture<List<String>> selectMissingTopics(List<String> topics);
+
     /** Returns the offsets of each partition of {@code topic}, by partition index. */
     CompletableFuture<List<OffsetRange>> listOffsets(String topic);
 

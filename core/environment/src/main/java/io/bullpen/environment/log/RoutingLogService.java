@@ -34,6 +34,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
+        return home.selectMissingTopics(topics);
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return routeCall(topic, LogService::listOffsets);
     }

@@ -31,8 +31,8 @@ final class InboundConnection extends ByteToMessageDecoder {
     private byte @Nullable [] message;
     private int receivedBytes;
 
-/** A TLS channel stays active for a while after it is closed. A later message would follow a gap, or start inside a frame. */
-private boolean failed;
+    /** A TLS channel stays active for a while after it is closed. A later message would follow a gap, or start inside a frame. */
+    private boolean failed;
 
     InboundConnection(TransportSettings settings, LongFunction<InboundLink> linksById) {
         this.settings = settings;
@@ -61,7 +61,7 @@ private boolean failed;
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-failed = true;
+        failed = true;
         if (cause instanceof CorruptedFrameException || cause.getCause() instanceof SSLException) {
             LOGGER.warn("Refusing the connection from {}: {}", context.channel().remoteAddress(), cause.getMessage());
         } else if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {

@@ -56,20 +56,20 @@ final class OutboundLink {
     /** May be called from any thread. */
     void sendMessage(List<ByteSlice> parts, int length) {
         loop.execute(() -> enqueueMessage(parts, length));
-}
+    }
 
-private void enqueueMessage(List<ByteSlice> parts, int length) {
-try {
-if (connection == null) {
-connection = openConnection();
-}
-connection.enqueueMessage(parts, length);
-} catch (Error failure) {
-// The event loop would only log it, and then send the next message after a part of this one.
-Thread thread = Thread.currentThread();
-thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
-}
-}
+    private void enqueueMessage(List<ByteSlice> parts, int length) {
+        try {
+            if (connection == null) {
+                connection = openConnection();
+            }
+            connection.enqueueMessage(parts, length);
+        } catch (Error failure) {
+            // The event loop would only log it, and then send the next message after a part of this one.
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+        }
+    }
 
     private OutboundConnection openConnection() {
         ByteBuffer handshake = ByteBuffer.allocate(Protocol.HANDSHAKE_BYTES)

@@ -37,7 +37,7 @@ class NettyTransportTest {
     private static final String HOST = LOOPBACK.getHostAddress();
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-private static final String FAILING_TEXT = "the listener fails";
+    private static final String FAILING_TEXT = "the listener fails";
 
     private final List<Node> nodes = new ArrayList<>();
 
@@ -45,8 +45,11 @@ private static final String FAILING_TEXT = "the listener fails";
             implements Transport.Listener {
         @Override
         public void onMessage(ByteSlice message) {
-            if (message.length() == FAILING_TEXT.length() && message.decodeUtf8().equals(FAILING_TEXT)) { throw new OutOfMemoryError(FAILING_TEXT); }
-messages.add(message);
+            if (message.length() == FAILING_TEXT.length()
+                    && message.decodeUtf8().equals(FAILING_TEXT)) {
+                throw new OutOfMemoryError(FAILING_TEXT);
+            }
+            messages.add(message);
         }
 
         @Override
@@ -213,20 +216,22 @@ messages.add(message);
     }
 
     @Test
-void deliversNoMessageOfATlsConnectionAfterAFailedOne(@TempDir Path directory) throws IOException, InterruptedException {
-Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
-Node sender = startNode(0, LONG_TIMEOUT, credentials);
-Node receiver = startNode(0, LONG_TIMEOUT, credentials);
+    void deliversNoMessageOfATlsConnectionAfterAFailedOne(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
+        Node sender = startNode(0, LONG_TIMEOUT, credentials);
+        Node receiver = startNode(0, LONG_TIMEOUT, credentials);
 
-// Both messages wait for the handshake, and arrive in one read.
-sender.sendText(receiver.getPort(), FAILING_TEXT);
-sender.sendText(receiver.getPort(), "after the gap");
+        // Both messages wait for the handshake, and arrive in one read.
+        sender.sendText(receiver.getPort(), FAILING_TEXT);
+        sender.sendText(receiver.getPort(), "after the gap");
 
-assertThat(sender.failures.take()).isEqualTo(receiver.transport.getAddress());
-assertThat(receiver.messages).isEmpty();
-}
+        assertThat(sender.failures.take()).isEqualTo(receiver.transport.getAddress());
+        assertThat(receiver.messages).isEmpty();
+    }
 
-@Test void refusesTlsClientWithoutCertificate(@TempDir Path directory) throws Exception {
+    @Test
+    void refusesTlsClientWithoutCertificate(@TempDir Path directory) throws Exception {
         Node receiver = startNode(0, LONG_TIMEOUT, CredentialsGenerator.createDirectory(directory, List.of()));
         var client = (JdkSslContext) SslContextBuilder.forClient()
                 .trustManager(directory.resolve("ca.crt").toFile())

@@ -1,11 +1,7 @@
 package io.bullpen.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.bullpen.cli.local;
 
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Objects;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
+import java.util.Objects;
 
 /** The kinds of nodes, with their ports relative to a cluster's base port. */
 public enum Role {
@@ -28,22 +28,22 @@ public enum Role {
     /** Returns the name of the command that runs this role. */
     @JsonValue
     public String getCommandName() {
-        return name().toLowerCase(Locale.ROOT); }
+        return name().toLowerCase(Locale.ROOT);
+    }
 
-/** Returns the JVM options of every node with this role. */
-public List<String> listJavaOptions() {
-List<String> fileNames = switch (this) {
-case BROKER -> List.of("common", "node", "collector");
-case COORDINATOR -> List.of("common", "node", "coordinator");
-case WORKER -> List.of("common", "collector", "worker");
-};
-return fileNames.stream().flatMap(name -> readOptionFile(name).stream()).toList();
-}
+    /** Returns the JVM options of every node with this role. */
+    public List<String> listJavaOptions() {
+        List<String> fileNames = switch (this) {
+            case BROKER -> List.of("common", "node", "collector");
+            case COORDINATOR -> List.of("common", "node", "coordinator");
+            case WORKER -> List.of("common", "collector", "worker");
+        };
+        return fileNames.stream().flatMap(name -> readOptionFile(name).stream()).toList();
+    }
 
     /** Reads one of the argument files that the {@code bullpen} script also passes to {@code java}. */
     private static List<String> readOptionFile(String name) {
-        try (InputStream file =
-                Objects.requireNonNull(Role.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+        try (InputStream file = Objects.requireNonNull(Role.class.getResourceAsStream("/jvm/" + name + ".options"))) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith("-"))
@@ -52,6 +52,4 @@ return fileNames.stream().flatMap(name -> readOptionFile(name).stream()).toList(
             throw new UncheckedIOException(e);
         }
     }
-
-
 }

@@ -1,6 +1,5 @@
 package io.bullpen.cli.node;
 
-import javax.management.Notification;
 import com.sun.management.GarbageCollectionNotificationInfo;
 import io.bullpen.dataflow.memory.MemoryAccount;
 import java.lang.management.GarbageCollectorMXBean;
@@ -10,9 +9,8 @@ import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
 
@@ -31,14 +29,16 @@ final class HeapMonitor {
     private static final int MAX_RESERVE_BYTES = 128 << 20;
 
     /** Only arrays are this large, and each is allocated where its failure stops just a task or a connection. */
-private static final int LARGE_ARRAY_BYTES = 256 << 10;
+    private static final int LARGE_ARRAY_BYTES = 256 << 10;
 
-private final MemoryAccount account;
-private final long oldBytes = getOldGenerationBytes();
-private int overflowCount;
-private boolean lastCollectionLeftNoRoom;
+    private final MemoryAccount account;
+    private final long oldBytes = getOldGenerationBytes();
+    private int overflowCount;
+    private boolean lastCollectionLeftNoRoom;
 
-private HeapMonitor(MemoryAccount account) { this.account = account; }
+    private HeapMonitor(MemoryAccount account) {
+        this.account = account;
+    }
 
     /** Counts at most seven eighths of the heap, for collectors whose generations have no fixed size. */
     static long getOldGenerationBytes() {
@@ -52,46 +52,53 @@ private HeapMonitor(MemoryAccount account) { this.account = account; }
     /** Tells {@code account} what each full collection shows. */
     static void monitorHeap(MemoryAccount account) {
         HeapMonitor monitor = new HeapMonitor(account);
-account.setHeapReserveBytes((int) Math.min(monitor.oldBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES));
-for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-((NotificationEmitter) collector).addNotificationListener((notification, _) -> monitor.onNotification(notification), null, null);
-}
-// The first notification initializes classes, which a full heap would make unusable.
-System.gc();
-}
+        account.setHeapReserveBytes((int) Math.min(monitor.oldBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES));
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            ((NotificationEmitter) collector)
+                    .addNotificationListener((notification, _) -> monitor.onNotification(notification), null, null);
+        }
+        // The first notification initializes classes, which a full heap would make unusable.
+        System.gc();
+    }
 
-/** Runs on a thread of the JVM, which ignores failures. */
-private void onNotification(Notification notification) {
-try {
-var collection = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
-if (collection.getGcAction().equals("end of major GC")) {
-onFullCollection(collection.getGcInfo().getMemoryUsageAfterGc());
-}
-} catch (RuntimeException | Error failure) {
-NodeLifecycle.exitOnFailure(failure);
-}
-}
+    /** Runs on a thread of the JVM, which ignores failures. */
+    private void onNotification(Notification notification) {
+        try {
+            var collection = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+            if (collection.getGcAction().equals("end of major GC")) {
+                onFullCollection(collection.getGcInfo().getMemoryUsageAfterGc());
+            }
+        } catch (RuntimeException | Error failure) {
+            NodeLifecycle.exitOnFailure(failure);
+        }
+    }
 
-private void onFullCollection(Map<String, MemoryUsage> usageByPool) {
-long liveBytes = streamHeapPools().mapToLong(pool -> Objects.requireNonNull(usageByPool.get(pool.getName())).getUsed()).sum();
-long freeEdenBytes = usageByPool.entrySet().stream().filter(pool -> pool.getKey().contains("Eden"))
-.mapToLong(pool -> pool.getValue().getCommitted() - pool.getValue().getUsed()).sum();
-boolean leftNoRoom = Math.max(oldBytes - liveBytes, freeEdenBytes) < LARGE_ARRAY_BYTES;
-// An allocation fails only after two full collections, of which the second frees the reserve.
-if (leftNoRoom && lastCollectionLeftNoRoom) {
-throw new OutOfMemoryError("the heap is full with %d live bytes; add workers or heap".formatted(liveBytes));
-}
-lastCollectionLeftNoRoom = leftNoRoom;
+    private void onFullCollection(Map<String, MemoryUsage> usageByPool) {
+        long liveBytes = streamHeapPools()
+                .mapToLong(pool ->
+                        Objects.requireNonNull(usageByPool.get(pool.getName())).getUsed())
+                .sum();
+        long freeEdenBytes = usageByPool.entrySet().stream()
+                .filter(pool -> pool.getKey().contains("Eden"))
+                .mapToLong(
+                        pool -> pool.getValue().getCommitted() - pool.getValue().getUsed())
+                .sum();
+        boolean leftNoRoom = Math.max(oldBytes - liveBytes, freeEdenBytes) < LARGE_ARRAY_BYTES;
+        // An allocation fails only after two full collections, of which the second frees the reserve.
+        if (leftNoRoom && lastCollectionLeftNoRoom) {
+            throw new OutOfMemoryError("the heap is full with %d live bytes; add workers or heap".formatted(liveBytes));
+        }
+        lastCollectionLeftNoRoom = leftNoRoom;
 
-account.reconcileWithHeap(oldBytes * MAX_LIVE_PERCENT / 100 - liveBytes);
-if (liveBytes < oldBytes) {
-overflowCount = 0;
-} else if (++overflowCount % MAX_OVERFLOW_COUNT == 0 || leftNoRoom) {
-account.declareExhaustion();
-}
-}
+        account.reconcileWithHeap(oldBytes * MAX_LIVE_PERCENT / 100 - liveBytes);
+        if (liveBytes < oldBytes) {
+            overflowCount = 0;
+        } else if (++overflowCount % MAX_OVERFLOW_COUNT == 0 || leftNoRoom) {
+            account.declareExhaustion();
+        }
+    }
 
-private static Stream<MemoryPoolMXBean> streamHeapPools() {
+    private static Stream<MemoryPoolMXBean> streamHeapPools() {
         return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP);
     }
 }

@@ -19,10 +19,12 @@ class HeapMonitorTest {
 
     @ParameterizedTest
     @CsvSource({"1000, 1", "100000, 1", "14000000," + SURVIVAL_STATUS})
-    void exitsOnlyIfASmallAllocationHasFailed(String arrayBytes, int expectedStatus) throws IOException, InterruptedException {
+    void exitsOnlyIfASmallAllocationHasFailed(String arrayBytes, int expectedStatus)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(Role.WORKER.listJavaOptions());
         command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-Xmx32m", "-cp", System.getProperty("java.class.path"), HeapFiller.class.getName(), arrayBytes));
+        command.addAll(List.of(
+                "-Xmx32m", "-cp", System.getProperty("java.class.path"), HeapFiller.class.getName(), arrayBytes));
 
         assertThat(new ProcessBuilder(command).start().waitFor()).isEqualTo(expectedStatus);
     }

@@ -10,9 +10,7 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -75,30 +73,19 @@ record QueryIsolation(LogService log, Namespace namespace) {
 
     /** A task reports one topic, so without this each further deleted one would cost another generation. */
     private CompletableFuture<List<String>> listDeletedTopics(List<QueryEntry> entries) {
-        return selectAsync(
-                collectTopics(entries, _ -> true),
-                topic -> log.describeTopic(topic).thenApply(Optional::isEmpty));
+        return entries.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : log.selectMissingTopics(List.copyOf(collectTopics(entries, _ -> true)))
+                        .exceptionally(_ -> List.of());
     }
 
+    /** Returns the IDs of the queries whose topics could be created. */
     private CompletableFuture<Set<Integer>> createStateTopics(Catalog catalog, List<FailedQuery> queries) {
-        return selectAsync(
-                        queries.stream()
-                                .flatMap(query -> query.findSavedId(catalog).stream())
-                                .toList(),
-                        id -> SystemTopics.createCheckpointTopic(log, namespace, id)
-                                .thenApply(_ -> true))
-                .thenApply(Set::copyOf);
-    }
-
-    /** Returns the {@code candidates} for which {@code request} succeeds with true. */
-    private static <T> CompletableFuture<List<T>> selectAsync(
-            Collection<T> candidates, Function<T, CompletableFuture<Boolean>> request) {
-        return Futures.collectAll(candidates.stream()
-                        .map(candidate -> request.apply(candidate)
-                                .handle((selected, failure) ->
-                                        failure == null && selected ? Stream.of(candidate) : Stream.<T>empty()))
+        return Futures.collectAll(queries.stream()
+                        .flatMap(query -> query.findSavedId(catalog).stream())
+                        .map(id -> SystemTopics.createCheckpointTopic(log, namespace, id)
+                                .handle((_, failure) -> failure == null ? Stream.of(id) : Stream.<Integer>empty()))
                         .toList())
-                .thenApply(
-                        results -> results.stream().flatMap(Function.identity()).toList());
+                .thenApply(ids -> ids.stream().flatMap(Function.identity()).collect(Collectors.toSet()));
     }
 }

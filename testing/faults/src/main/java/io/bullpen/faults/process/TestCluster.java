@@ -1,7 +1,7 @@
 package io.bullpen.faults.process;
 
-import io.bullpen.cli.local.Role;
 import io.bullpen.cli.BullpenCommand;
+import io.bullpen.cli.local.Role;
 import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
@@ -120,7 +120,8 @@ final class TestCluster implements Closeable {
                 "worker-" + nextWorkerNumber++,
                 sandbox.createHost(),
                 options.workerHeap,
-                Role.WORKER, List.of("--threads=" + options.threadCount)));
+                Role.WORKER,
+                List.of("--threads=" + options.threadCount)));
         return workers.getLast();
     }
 
@@ -181,9 +182,10 @@ final class TestCluster implements Closeable {
                 node, host.address() + ":" + sqlPort, "https://" + host.address() + ":" + httpPort, credentials));
     }
 
-    private TestNode createEngineNode(String id, Sandbox.Host host, String heapSize, Role role, List<String> roleArguments) {
-List<String> arguments = new ArrayList<>(List.of(BullpenCommand.class.getName(), role.getCommandName()));
-arguments.addAll(roleArguments);
+    private TestNode createEngineNode(
+            String id, Sandbox.Host host, String heapSize, Role role, List<String> roleArguments) {
+        List<String> arguments = new ArrayList<>(List.of(BullpenCommand.class.getName(), role.getCommandName()));
+        arguments.addAll(roleArguments);
         arguments.add("--credentials=" + credentialsDirectory);
         arguments.addAll(
                 List.of("--id=" + id, "--port=" + allocatePort(), "--kafka=" + bootstrapServers, "--kafka-timeout=5m"));
@@ -191,7 +193,12 @@ arguments.addAll(roleArguments);
     }
 
     private List<String> listJavaOptions(Role role, String heapSize, String logLevel) {
-return Stream.of(role.listJavaOptions(), List.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel), options.javaOptions).flatMap(List::stream).toList();
+        return Stream.of(
+                        role.listJavaOptions(),
+                        List.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel),
+                        options.javaOptions)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private int allocatePort() {

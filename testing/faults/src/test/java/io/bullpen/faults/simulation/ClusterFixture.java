@@ -90,14 +90,14 @@ abstract class ClusterFixture {
     }
 
     /** Runs the feed, and requires after each event that the output of {@code query} is current. */
-void runFeedWithCurrentOutput(String query, int durationMillis) {
-for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-runFeed(100);
-assertOutputIsCurrent(query);
-}
-}
+    void runFeedWithCurrentOutput(String query, int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            runFeed(100);
+            assertOutputIsCurrent(query);
+        }
+    }
 
-Catalog getCatalog() {
+    Catalog getCatalog() {
         return cluster.findLeader().orElseThrow().getCatalog();
     }
 

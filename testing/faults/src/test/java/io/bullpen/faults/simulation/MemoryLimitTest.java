@@ -33,9 +33,9 @@ class MemoryLimitTest extends ClusterFixture {
     void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() throws IOException {
         startClusterWithSixQueries();
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
-runFeed(3000);
-appendKeys(3000, 1000);
-runFeedWithCurrentOutput("small", 10_000);
+        runFeed(3000);
+        appendKeys(3000, 1000);
+        runFeedWithCurrentOutput("small", 10_000);
 
         assertThat(getCatalog().queries().values().stream()
                         .map(QueryEntry::suspension)

@@ -55,20 +55,26 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     /** The feed has 20 events per second, and {@code totals} has a row for each. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void keepsTheOtherQueriesCurrentWhenATopicRefusesWrites(boolean deleted) {
-if (deleted) { log.deleteTopic(TOPIC); } else { log.setWritable(TOPIC, false); }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheOtherQueriesCurrentWhenATopicRefusesWrites(boolean deleted) {
+        if (deleted) {
+            log.deleteTopic(TOPIC);
+        } else {
+            log.setWritable(TOPIC, false);
+        }
 
-for (int round = 0; round < 40; round++) {
-runFeed(100);
-assertThat(countRecords("events") - countRecords("bullpen.results.totals")).isLessThan(2 * 20);
-}
+        for (int round = 0; round < 40; round++) {
+            runFeed(100);
+            assertThat(countRecords("events") - countRecords("bullpen.results.totals"))
+                    .isLessThan(2 * 20);
+        }
 
-assertThat(getProgress("sums").formatState()).isEqualTo("failed");
-}
+        assertThat(getProgress("sums").formatState()).isEqualTo("failed");
+    }
 
-@Test void verifiesAFailedQueryUpToTheEndOfEachPartition() {
+    @Test
+    void verifiesAFailedQueryUpToTheEndOfEachPartition() {
         failWithPartialOutput();
 
         assertThat(verifyOutput().differences()).isEmpty();

@@ -122,13 +122,13 @@ class QuerySuspensionTest extends ClusterFixture {
         String replacement = BARS.replace("COUNT(*)", "MAX(event_time)").replace("'30'", "'10'");
         execute("CREATE QUERY actual WITH ('max-state' = '1 MB') AS " + BARS);
         execute("CREATE QUERY unrelated AS SELECT event_time FROM events");
-runFeed(3000);
-execute("CREATE OR REPLACE QUERY actual AS " + replacement);
+        runFeed(3000);
+        execute("CREATE OR REPLACE QUERY actual AS " + replacement);
 
-appendLargeKeys();
-runFeedWithCurrentOutput("unrelated", 4000);
+        appendLargeKeys();
+        runFeedWithCurrentOutput("unrelated", 4000);
 
-assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
 
         assertThat(getStateBytes()).isZero();
         execute("CREATE QUERY expected WITH ('start' = 'earliest') AS " + replacement);
@@ -149,15 +149,15 @@ assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
     private void exceedLimit() {
         assertThat(getProgress("actual").formatState()).isEqualTo("running");
         appendLargeKeys();
-runFeed(4000);
-assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
-}
+        runFeed(4000);
+        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+    }
 
-private void appendLargeKeys() {
-for (int key = 0; key < 300; key++) {
-appendEvent(key % 2, key + "x".repeat(10_000), 0);
-}
-}
+    private void appendLargeKeys() {
+        for (int key = 0; key < 300; key++) {
+            appendEvent(key % 2, key + "x".repeat(10_000), 0);
+        }
+    }
 
     private long getStateBytes() {
         return getProgress("actual").progress().tasks().stream()

@@ -46,32 +46,38 @@ class RecoveryTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"DROP QUERY names", "CREATE QUERY added AS SELECT name FROM events", "CREATE OR REPLACE QUERY names AS SELECT UPPER(name) AS name FROM other"})
-void keepsAnUnrelatedQueryCurrentAfterAStatementDuringItsRecovery(String sql) {
-pauseWorkerInTransaction(getProgress("totals").progress().dataflow());
+    @ValueSource(
+            strings = {
+                "DROP QUERY names",
+                "CREATE QUERY added AS SELECT name FROM events",
+                "CREATE OR REPLACE QUERY names AS SELECT UPPER(name) AS name FROM other"
+            })
+    void keepsAnUnrelatedQueryCurrentAfterAStatementDuringItsRecovery(String sql) {
+        pauseWorkerInTransaction(getProgress("totals").progress().dataflow());
 
-CompletableFuture<?> statement = cluster.executeStatement(sql);
-runFeed(5000);
+        CompletableFuture<?> statement = cluster.executeStatement(sql);
+        runFeed(5000);
 
-assertThat(statement).isCompleted();
-runFeedWithCurrentOutput("totals", 3000);
-assertOutputEqualsReference();
-}
+        assertThat(statement).isCompleted();
+        runFeedWithCurrentOutput("totals", 3000);
+        assertOutputEqualsReference();
+    }
 
-@Test
-void createsATableBeforeTheBrokersListItsTopic() {
-simulator.schedule(500, () -> log.ensureTopic("recent", 1));
+    @Test
+    void createsATableBeforeTheBrokersListItsTopic() {
+        simulator.schedule(500, () -> log.ensureTopic("recent", 1));
 
-CompletableFuture<?> statement = cluster.executeStatement("""
+        CompletableFuture<?> statement = cluster.executeStatement("""
                 CREATE TABLE recent (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
                 WITH ('topic' = 'recent', 'format' = 'json')""");
-runFeedWithCurrentOutput("totals", 3000);
+        runFeedWithCurrentOutput("totals", 3000);
 
-assertThat(statement).isCompleted();
-assertThat(getCatalog().streams()).containsKey("recent");
-}
+        assertThat(statement).isCompleted();
+        assertThat(getCatalog().streams()).containsKey("recent");
+    }
 
-@Test void recoversWhileAStatementWaitsForItsChanges() {
+    @Test
+    void recoversWhileAStatementWaitsForItsChanges() {
         CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
         CompletableFuture<?> statement =
                 getLeader().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
@@ -104,12 +110,18 @@ assertThat(getCatalog().streams()).containsKey("recent");
     }
 
     private void pauseWorkerInTransaction(DataflowEntry dataflow) {
-cluster.getProcess("second").pause(60_000);
-int task = dataflow.generation().tasks().stream().map(Generation.TaskSlot::workerId).toList().indexOf("second");
-log.openTransaction(Namespace.DEFAULT.getOutputWriterId(dataflow.id(), dataflow.generation().number(), task), Namespace.DEFAULT.getPositionPartition());
-}
+        cluster.getProcess("second").pause(60_000);
+        int task = dataflow.generation().tasks().stream()
+                .map(Generation.TaskSlot::workerId)
+                .toList()
+                .indexOf("second");
+        log.openTransaction(
+                Namespace.DEFAULT.getOutputWriterId(
+                        dataflow.id(), dataflow.generation().number(), task),
+                Namespace.DEFAULT.getPositionPartition());
+    }
 
-private Coordinator getLeader() {
+    private Coordinator getLeader() {
         return cluster.findLeader().orElseThrow();
     }
 
