@@ -69,6 +69,10 @@ public final class ValueText {
         return TIMESTAMP_OUTPUT.format(Instant.EPOCH.plusNanos(epochNanos));
     }
 
+    public static String formatStart(long startNanos) {
+        return startNanos == Long.MIN_VALUE ? "the beginning" : formatTimestamp(startNanos);
+    }
+
     /** Returns the boxed value of {@code text}. Excess fractional digits round half up in a DECIMAL. */
     public static Object parseValue(String text, SqlType type) {
         try {

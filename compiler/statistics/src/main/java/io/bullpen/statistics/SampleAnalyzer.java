@@ -88,10 +88,8 @@ public final class SampleAnalyzer {
                     PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
-                    PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.WindowMerge _,
-                    PhysicalOperator.WholeKey _,
+                    PhysicalOperator.Stateful _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> null;
         };

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +41,8 @@ public record ReferenceEntry(
             if (change.truncate()) {
                 rows.clear();
             }
-            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(extractKey(row)));
-            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(extractKey(row), row));
+            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(table.extractKey(row)));
+            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(table.extractKey(row), row));
         }
         return new ReferenceRows(Collections.unmodifiableMap(rows));
     }
@@ -74,11 +73,5 @@ public record ReferenceEntry(
             row.add(new Literal(texts.get(index), table.columns().get(index).type()).toValue());
         }
         return row;
-    }
-
-    private List<Object> extractKey(List<@Nullable Object> row) {
-        return table.primaryKeyIndexes().stream()
-                .map(index -> Objects.requireNonNull(row.get(index)))
-                .toList();
     }
 }

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link ByteWriter} wrote. Reading past the end throws {@link IndexOutOfBoundsException}. */
 public final class ByteReader {
@@ -106,6 +107,12 @@ public final class ByteReader {
 
     public ByteSlice readSlice() {
         return readBytes(readVarintAsInt());
+    }
+
+    /** Reads what {@link ByteWriter#writeNullableSlice} wrote. */
+    public @Nullable ByteSlice readNullableSlice() {
+        int length = readVarintAsInt();
+        return length < 0 ? null : readBytes(length);
     }
 
     public String readString() {

@@ -1,5 +1,7 @@
 package io.bullpen.data;
 
+import org.jspecify.annotations.Nullable;
+
 /** A growable byte array. Fixed-width numbers are little-endian, and varints are zigzag-encoded as in Avro and Kafka. */
 public final class ByteWriter {
     public static final int MAX_VARINT_BYTES = 10;
@@ -152,6 +154,15 @@ public final class ByteWriter {
     public void writeSlice(ByteSlice slice) {
         writeVarint(slice.length());
         writeBytes(slice.array(), slice.offset(), slice.length());
+    }
+
+    /** Is {@link #writeSlice} with the length -1 for null, as in the key and the value of a Kafka record. */
+    public void writeNullableSlice(@Nullable ByteSlice slice) {
+        if (slice == null) {
+            writeVarint(-1);
+        } else {
+            writeSlice(slice);
+        }
     }
 
     public void writeString(String text) {

@@ -16,16 +16,8 @@ public final class EncodedRecords {
     public static void appendRecord(ByteWriter target, @Nullable ByteSlice key, @Nullable ByteSlice value) {
         target.writeInt(0);
         int bodyStart = target.getLength();
-        appendField(target, key);
-        appendField(target, value);
+        target.writeNullableSlice(key);
+        target.writeNullableSlice(value);
         ByteWriter.putInt(target.getArray(), bodyStart - Integer.BYTES, target.getLength() - bodyStart);
-    }
-
-    private static void appendField(ByteWriter target, @Nullable ByteSlice field) {
-        if (field == null) {
-            target.writeVarint(-1);
-        } else {
-            target.writeSlice(field);
-        }
     }
 }

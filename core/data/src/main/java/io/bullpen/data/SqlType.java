@@ -31,6 +31,10 @@ public record SqlType(
         return new SqlType(TypeKind.TIMESTAMP, precision, 0);
     }
 
+    public boolean isInteger() {
+        return kind == TypeKind.INT || kind == TypeKind.BIGINT;
+    }
+
     public boolean isDate() {
         return precision == DATE.precision;
     }

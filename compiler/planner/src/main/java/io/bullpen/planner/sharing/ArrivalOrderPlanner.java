@@ -52,10 +52,8 @@ final class ArrivalOrderPlanner {
             case PhysicalOperator.RowWise _ -> receivesEventOrder(input, pane);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Combining _,
-                    PhysicalOperator.Over _,
                     PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.WindowMerge _,
-                    PhysicalOperator.WholeKey _,
+                    PhysicalOperator.Stateful _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> false;
         };

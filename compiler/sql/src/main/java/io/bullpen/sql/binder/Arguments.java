@@ -49,7 +49,7 @@ record Arguments(String function, List<Expression> values) {
         Expression value =
                 ParameterInference.resolvePlaceholder(values.get(index), InferredParameter.of(SqlType.BIGINT));
         Expression number = Coercions.requireNumber(value, describeArgument(index));
-        if (!TypeRules.isInteger(number.type())) {
+        if (!number.type().isInteger()) {
             throw Coercions.createMismatchError(describeArgument(index), "INT or BIGINT", number);
         }
         return number;
@@ -66,7 +66,7 @@ record Arguments(String function, List<Expression> values) {
     /** Converts an argument to {@code type}, unless it is a number of a wider kind than an integer or DECIMAL {@code type}. */
     Expression getConverted(int index, SqlType type) {
         Expression value = Coercions.adaptLiteral(values.get(index), type);
-        if (!TypeRules.isInteger(value.type())
+        if (!value.type().isInteger()
                 && TypeRules.promoteType(type, value.type()).kind() != type.kind()) {
             throw Coercions.createMismatchError(describeArgument(index), type.toString(), value);
         }

@@ -33,7 +33,7 @@ final class Coercions {
         Expression number = value.type().kind() == TypeKind.BOOLEAN
                 ? convertValue(value, SqlType.INT)
                 : adaptLiteral(value, SqlType.INT);
-        if (!TypeRules.isInteger(number.type()) && number.type().kind() != TypeKind.DECIMAL) {
+        if (!number.type().isInteger() && number.type().kind() != TypeKind.DECIMAL) {
             throw new QueryException(
                     SqlState.DATATYPE_MISMATCH,
                     "a cast of %s to DECIMAL needs a precision and a scale, as in DECIMAL(18, 4)"

@@ -56,7 +56,7 @@ final class ConstantFolder {
     /** Computes an operator on numbers exactly, and rounds the result once. Returns false for any other function. */
     private static boolean tryCompute(ScalarFunction function, Vector[] arguments, Vector result) {
         SqlType type = result.getType();
-        RoundingMode rounding = TypeRules.isInteger(type) ? RoundingMode.DOWN : RoundingMode.HALF_UP;
+        RoundingMode rounding = type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP;
         BigDecimal left = VectorRows.getExact(arguments[0], 0);
         BigDecimal right = VectorRows.getExact(arguments[arguments.length - 1], 0);
         if ((function == ScalarFunction.DIVIDE || function == ScalarFunction.MOD) && right.signum() == 0) {

@@ -169,8 +169,7 @@ final class JoinBinder {
             default ->
                 BigDecimal.TEN.pow(type.precision()).subtract(BigDecimal.ONE).movePointLeft(type.scale());
         };
-        BigDecimal minimum =
-                TypeRules.isInteger(type) ? maximum.add(BigDecimal.ONE).negate() : maximum.negate();
+        BigDecimal minimum = type.isInteger() ? maximum.add(BigDecimal.ONE).negate() : maximum.negate();
         return Conditions.buildBetween(value, Literal.of(minimum, type), Literal.of(maximum, type));
     }
 

@@ -26,10 +26,6 @@ final class TypeRules {
         return NUMERIC_KINDS.contains(type.kind());
     }
 
-    static boolean isInteger(SqlType type) {
-        return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
-    }
-
     static boolean areCompatible(SqlType left, SqlType right) {
         return left.kind() == right.kind() || (isNumeric(left) && isNumeric(right));
     }

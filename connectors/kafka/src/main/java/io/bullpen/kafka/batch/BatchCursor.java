@@ -100,7 +100,7 @@ public final class BatchCursor implements RecordCursor {
 
     @Override
     public @Nullable ByteSlice getKey() {
-        return readField(records.openReader(records.bodyStarts[current]));
+        return records.openReader(records.bodyStarts[current]).readNullableSlice();
     }
 
     @Override
@@ -109,7 +109,7 @@ public final class BatchCursor implements RecordCursor {
         ByteSlice lastValue = null;
         for (int remaining = headers.readVarintAsInt(); remaining > 0; remaining--) {
             String headerName = headers.readString();
-            ByteSlice value = readField(headers);
+            ByteSlice value = headers.readNullableSlice();
             if (headerName.equals(name)) {
                 lastValue = value;
             }
@@ -122,7 +122,7 @@ public final class BatchCursor implements RecordCursor {
         ByteReader headers = openHeaders();
         SortedMap<String, ByteSlice> values = new TreeMap<>();
         for (int remaining = headers.readVarintAsInt(); remaining > 0; remaining--) {
-            values.compute(headers.readString(), (_, _) -> readField(headers));
+            values.compute(headers.readString(), (_, _) -> headers.readNullableSlice());
         }
         return values;
     }
@@ -134,11 +134,6 @@ public final class BatchCursor implements RecordCursor {
 
     private ByteReader openHeaders() {
         return records.openReader(getValueOffset() + Math.max(getValueLength(), 0));
-    }
-
-    private static @Nullable ByteSlice readField(ByteReader source) {
-        int length = source.readVarintAsInt();
-        return length < 0 ? null : source.readBytes(length);
     }
 
     /** Moves to the first record that is not yet parsed and not below the start offset, if there is one. */

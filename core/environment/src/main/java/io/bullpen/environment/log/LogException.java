@@ -43,4 +43,8 @@ public final class LogException extends RuntimeException {
         /** A permission, a broker feature or a valid setting is missing. */
         REFUSED
     }
+
+    public static boolean isRefusal(Throwable failure) {
+        return Scope.unwrapFailure(failure) instanceof LogException error && error.getReason() == Reason.REFUSED;
+    }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.environment.log;
 
-import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +112,7 @@ public final class RoutingLogService implements LogService {
         return remote.thenCompose(log -> call.apply(log, RemoteTopic.extractName(topic)))
                 .whenComplete((_, failure) -> {
                     // The next call connects again, and so reads a corrected or rotated secret.
-                    if (failure != null && (remote.isCompletedExceptionally() || isRefusal(failure))) {
+                    if (failure != null && (remote.isCompletedExceptionally() || LogException.isRefusal(failure))) {
                         closeRemote(topic, remote);
                     }
                 });
@@ -123,11 +122,6 @@ public final class RoutingLogService implements LogService {
         if (remotesByAddress.remove(address, remote)) {
             var _ = remote.thenAccept(LogService::close);
         }
-    }
-
-    private static boolean isRefusal(Throwable failure) {
-        return Scope.unwrapFailure(failure) instanceof LogException error
-                && error.getReason() == LogException.Reason.REFUSED;
     }
 
     private final class RoutingReader implements LogReader {

@@ -28,7 +28,7 @@ final class FailureAnalysis {
                                 .filter(divisor -> divisor.signum() != 0)
                                 .isEmpty()
                         || (canFailCast(arguments.get(0), type) && canFailCast(arguments.get(1), type));
-            case NEGATE -> isInteger(type) || canFailCast(arguments.getFirst(), type);
+            case NEGATE -> type.isInteger() || canFailCast(arguments.getFirst(), type);
             case CAST -> canFailCast(arguments.getFirst(), type);
             default -> call.function().getDefinition().failureCondition().test(call.toFunctionCall());
         };
@@ -57,7 +57,7 @@ final class FailureAnalysis {
         if (source.equals(target)) {
             return false;
         }
-        boolean exact = isInteger(source) || source.kind() == TypeKind.DECIMAL || source.kind() == TypeKind.BOOLEAN;
+        boolean exact = source.isInteger() || source.kind() == TypeKind.DECIMAL || source.kind() == TypeKind.BOOLEAN;
         return switch (target.kind()) {
             case VARCHAR -> false;
             case BOOLEAN, DOUBLE -> !exact;
@@ -92,9 +92,5 @@ final class FailureAnalysis {
         return expression instanceof Literal literal && literal.toValue() instanceof Number number
                 ? Optional.of(new BigDecimal(number.toString()))
                 : Optional.empty();
-    }
-
-    private static boolean isInteger(SqlType type) {
-        return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
     }
 }

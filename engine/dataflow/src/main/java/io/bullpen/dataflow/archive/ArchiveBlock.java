@@ -35,8 +35,8 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
             block.writeVarint(record.getOffset() - startOffset);
             block.writeVarint(record.getTimestampMillis());
             block.writeByte(record.hasLogAppendTime() ? 1 : 0);
-            writeField(block, record.getKey());
-            writeField(block, record.getValue());
+            block.writeNullableSlice(record.getKey());
+            block.writeNullableSlice(record.getValue());
             SortedMap<String, ByteSlice> headers = record.listHeaders();
             block.writeVarint(headers.size());
             headers.forEach((name, value) -> {
@@ -62,14 +62,6 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
     /** Returns the records at or above {@code firstOffset}. */
     RecordCursor openCursor(long firstOffset) {
         return new Cursor(new ByteReader(records), offsets.start(), firstOffset);
-    }
-
-    private static void writeField(ByteWriter target, @Nullable ByteSlice field) {
-        if (field == null) {
-            target.writeVarint(-1);
-        } else {
-            target.writeSlice(field);
-        }
     }
 
     private static final class Cursor implements RecordCursor {

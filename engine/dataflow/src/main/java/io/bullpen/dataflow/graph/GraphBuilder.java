@@ -144,8 +144,7 @@ final class GraphBuilder {
                     PhysicalOperator.Exchange _,
                     PhysicalOperator.Combining _,
                     PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.WindowMerge _,
-                    PhysicalOperator.WholeKey _,
+                    PhysicalOperator.Stateful _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> false;
         };

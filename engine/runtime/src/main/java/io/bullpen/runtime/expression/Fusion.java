@@ -64,7 +64,7 @@ final class Fusion {
             case ADD, SUBTRACT, NEGATE, ABS, AND, OR, NOT, CASE, IN -> true;
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
             case MULTIPLY -> first.scale() + arguments.getLast().type().scale() <= Decimals.MAX_WORD_DIGITS;
-            case DIVIDE, MOD -> isInteger(call.type()) && isIntegerLiteral(arguments.getLast(), 1, Long.MAX_VALUE);
+            case DIVIDE, MOD -> call.type().isInteger() && isIntegerLiteral(arguments.getLast(), 1, Long.MAX_VALUE);
             case ROUND -> isExact(first) && isIntegerLiteral(arguments.getLast(), 0, first.scale());
             case CAST -> isExact(first) && (isExact(call.type()) || isDouble(call));
             default -> false;
@@ -226,12 +226,8 @@ final class Fusion {
         return expression.type().kind() == TypeKind.DOUBLE;
     }
 
-    static boolean isInteger(SqlType type) {
-        return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
-    }
-
     private static boolean isExact(SqlType type) {
-        return isInteger(type) || type.kind() == TypeKind.DECIMAL;
+        return type.isInteger() || type.kind() == TypeKind.DECIMAL;
     }
 
     private static boolean isIntegerLiteral(Expression expression, long min, long max) {

@@ -31,7 +31,7 @@ final class MembershipPredicates extends PredicateGroup {
     static boolean supportsPredicate(Call call) {
         List<Expression> arguments = call.arguments();
         return (call.function() == ScalarFunction.IN || call.function() == ScalarFunction.EQUAL)
-                && arguments.stream().allMatch(argument -> Fusion.isInteger(argument.type()))
+                && arguments.stream().allMatch(argument -> argument.type().isInteger())
                 && arguments.stream()
                         .skip(1)
                         .allMatch(member -> member instanceof Literal literal && literal.toValue() instanceof Long);

@@ -103,7 +103,7 @@ final class KafkaAccessCheck {
                     LOGGER.warn(
                             "The settings of Bullpen's topics may be unsafe: {}",
                             Scope.unwrapFailure(failure).getMessage());
-                    return isRefusal(failure)
+                    return LogException.isRefusal(failure)
                             ? CompletableFuture.failedFuture(failure)
                             : CompletableFuture.allOf()
                                     .thenComposeAsync(
@@ -126,16 +126,11 @@ final class KafkaAccessCheck {
         try {
             check.join();
         } catch (CompletionException failure) {
-            if (isRefusal(failure)) {
+            if (LogException.isRefusal(failure)) {
                 throw new CommandException(
                         "%s (%s)".formatted(Scope.unwrapFailure(failure).getMessage(), advice), failure);
             }
             LOGGER.warn("Starting before the check of Kafka has completed: {}", failure.getMessage());
         }
-    }
-
-    private static boolean isRefusal(Throwable failure) {
-        return Scope.unwrapFailure(failure) instanceof LogException error
-                && error.getReason() == LogException.Reason.REFUSED;
     }
 }

@@ -21,10 +21,11 @@ public record ChangeEffect(Change change, String time, String state) {
             case Change.Operation.EditRows _ ->
                 new ChangeEffect(
                         change,
-                        formatStart(CatalogLookup.requireReference(after, change.name())
-                                .changes()
-                                .getLast()
-                                .timeNanos()),
+                        "from "
+                                + ValueText.formatStart(CatalogLookup.requireReference(after, change.name())
+                                        .changes()
+                                        .getLast()
+                                        .timeNanos()),
                         "");
             case Change.Operation.Execute(Statement.AddColumn _) ->
                 new ChangeEffect(change, AT_ONCE, "restored from the last checkpoint");
@@ -50,16 +51,12 @@ public record ChangeEffect(Change change, String time, String state) {
         if (before.queries().containsKey(entry.query().id())) {
             return new ChangeEffect(change, AT_ONCE, "kept");
         }
-        String origin = formatStart(entry.query().startNanos());
+        String origin = "from " + ValueText.formatStart(entry.query().startNanos());
         return entry.hasOutput()
                 ? new ChangeEffect(
                         change,
-                        formatStart(entry.outputStartNanos()),
+                        "from " + ValueText.formatStart(entry.outputStartNanos()),
                         entry.transfer().equals(StateTransfer.NONE) ? "built " + origin : "kept")
                 : new ChangeEffect(change, "after the rebuild", "rebuilt " + origin);
-    }
-
-    private static String formatStart(long timeNanos) {
-        return "from " + (timeNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(timeNanos));
     }
 }

@@ -146,15 +146,11 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         }
     }
 
-    static String formatStart(long startNanos) {
-        return startNanos == Long.MIN_VALUE ? "the beginning" : ValueText.formatTimestamp(startNanos);
-    }
-
     private static String describeRanges(LogicalPlan plan, List<PreviewRange> ranges, long startNanos) {
         String description = "the preview reads \"%s\" from %s to its newest record"
                 .formatted(
                         plan.getStreams().stream().map(StreamTable::name).collect(Collectors.joining("\" and \"")),
-                        formatStart(startNanos));
+                        ValueText.formatStart(startNanos));
         return ranges.stream().allMatch(PreviewRange::isComplete)
                 ? description
                 : "%s; it is limited to %d records and omits windows that begin earlier, so use CREATE QUERY for those"

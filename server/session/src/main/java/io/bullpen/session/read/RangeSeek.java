@@ -120,7 +120,7 @@ final class RangeSeek {
                         "the result depends on \"%s\" from %s, but retention has removed the offsets below %d of partition %d%s"
                                 .formatted(
                                         input.table().name(),
-                                        QueryPreview.formatStart(startNanos),
+                                        ValueText.formatStart(startNanos),
                                         retained.start(),
                                         partition,
                                         oldestNanos == Long.MAX_VALUE

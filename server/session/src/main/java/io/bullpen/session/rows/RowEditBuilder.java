@@ -9,7 +9,6 @@ import io.bullpen.plan.table.ReferenceTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class RowEditBuilder {
     }
 
     void deleteRow(List<@Nullable Object> row) {
-        storedKeys.remove(extractKey(row));
+        storedKeys.remove(table.extractKey(row));
         deletedRows.add(row);
     }
 
@@ -50,7 +49,7 @@ final class RowEditBuilder {
             }
             row.add(value);
         }
-        checkUnique(extractKey(row));
+        checkUnique(table.extractKey(row));
         insertedRows.add(row);
     }
 
@@ -69,11 +68,5 @@ final class RowEditBuilder {
             throw new QueryException(
                     SqlState.UNIQUE_VIOLATION, "primary key %s occurs in more than one row".formatted(key));
         }
-    }
-
-    private List<Object> extractKey(List<@Nullable Object> row) {
-        return table.primaryKeyIndexes().stream()
-                .map(index -> Objects.requireNonNull(row.get(index)))
-                .toList();
     }
 }
