@@ -65,3 +65,12 @@ running in the primary 5 s after the statement. Most of that was the start of th
 | Combine the states of two equal operators | They differ in calls, start times and the keys that demand filters admit, so every state layout would need a merge by key. Not built. |
 | Start a second version in the shared state, and switch after one window size | Exact for windows, never for `ROWS` or unbounded frames. `CREATE OR REPLACE` with the same SQL does this, and a test confirms equal output. |
 | Let the coordinator do that after each merge | It would change the query's ID and displayed start without a statement, and gains nothing unless an equal operator exists. Not built. |
+| Let a merged query use the operators of a running query that has the same start and covers its calls | Exact, but that query can be suspended at a checkpoint before the switch, and the state would then not exist. It needs a recorded switch that a failure can undo, also in successors. Not built. |
+
+What sharing could gain, from single runs of `bench-graph`. Cells are ns per event and MB of state:
+
+| queries | created together | 50 or 100 start times | 300 merges |
+| --- | --- | --- | --- |
+| `standard.sql` | 667; 447 | 679; 478 | **837; 822** |
+| mix 1 | 4,239; 257 | 4,154; 256 | 4,195; 303 |
+| mix 5 | 3,606; 181 | 3,558; 172 | 3,595; 198 |

@@ -37,3 +37,31 @@ not built, because it would replace a library with our own codec for a gain of a
 
 With G1 and a 1 GB heap, the broker paused 536 times, for 2.9 s in all, while it took 100M events and their results. With
 the parallel collector, 4 GB and lz4, it paused 33 times, for 0.25 s. The three changes were not separated.
+
+## A second look
+
+The library takes 13 to 16% of the main job's worker in steady state, and 19% with JSON. That is 55 to 75 ns for a row of 37 bytes.
+
+**No compression.** In one pair of runs on 60 million preloaded events, the worker's second half fell from 1,480 to 1,340 ns per event. The
+one broker, with its log in memory, rose from 870 to 1,010 ns over the whole run. Three replicas would pay more, and so would any disk. So the
+default stays. For the same reason, skipping compression only while the worker has a backlog was not built: it would improve the
+workers' figure and not the cluster's.
+
+**A compressor without a search** (897b461b, removed by 0a617be0). Unlike [the first one](record-path-speed.md#the-compressor-is-removed), it compares a
+record with the last one of the *same length*, in segments of 64 bytes, so it also suits windows, doubles and JSON. These are ns and bytes per row
+for blocks recorded from `bench-graph`, as the best of several passes in the cache, from the prototype:
+
+| results | raw bytes | library, Zen 5 | this, Zen 5 | library, Zen 3 | this, Zen 3 |
+| --- | --- | --- | --- | --- | --- |
+| `standard.sql` | 36.7 | 54; 19.8 | 28; 21.7 | 55 | 34 |
+| mix 1 | 61.6 | 73; 25.9 | 46; 27.8 | | |
+| mix 5 | 40.0 | 69; 27.1 | 33; 30.8 | 78 | 54 |
+| payments | 40.4 | 66; 23.4 | 33; 27.7 | | |
+| `standard.sql` as JSON | 138.3 | 129; 30.7 | 70; 48.6 | 143 | 127 |
+
+Adding the key's length to the choice of the earlier record took JSON to 41.9 bytes. Extending matches across segments saved 3 more, for 11 ns. Listing
+all matches without branches before writing them was 10% slower.
+
+I trusted the Zen 5 figures, and expected 7% of the worker. On Zen 3, with four clusters side by side, compression took 7.9 to 8.9 s of samples against 9.0 and 9.1,
+and 15.4 and 15.6 against 15.8 with JSON. A likely reason is that it trades mispredicted branches for instructions, which a busy sibling vCPU makes
+dearer. One percent does not pay for 8 to 36% more bytes and a codec of our own.

@@ -139,3 +139,30 @@ Acceleration was rejected again. It saves 20 to 40 ns per event, adds 3 to 7% to
 
 In a second run, blocks of 256 KB were no faster: 97 against 92 ns for `standard.sql`, and 161 against 146 as JSON. Neither was reusing the library's
 hash table. Without compression, `standard.sql` takes 22 ns and 37.4 bytes per row, so lz4 costs the main job about 190 ns per event and saves 44% of its bytes.
+
+## Reused arrays, and classification in loops
+
+The main job had become 13 to 19% less efficient than 8f81eaf. A profile of its first 60 million events had the JIT compiler at 24%, lz4 at
+11%, and no other method above 3%. These are seconds of samples in side-by-side runs on Zen 3, of about 80 in all for Avro and 105 for JSON.
+Each change has a stage of its own, so the profile separates them.
+
+| change | stage | before | after |
+| --- | --- | --- | --- |
+| Records to which no special rule applies are accepted in loops over their columns (e75e7017) | readers | 3.2, 3.4 | 2.2, 2.0 |
+| The sink returns the arrays of results to a pool (bcb4dc77) | garbage collection | 1.6, 1.2 | 0.8, 0.8 |
+| | that and steps, with JSON | 8.1 | 5.1, 5.6 |
+| Framing copies whole words | framing | 2.6, 2.5 | 2.2, 2.1 |
+| [Limits on inlining](start-up-cost.md#limits-on-inlining) | JIT | 18.5 | 11.3 |
+| [A second compressor](output-compression.md#a-second-look), removed | lz4 | 9.1, 9.0 | 8.9, 8.1 |
+
+I had expected reuse to need reference counts. A chunk has one owner at a time, so it suffices that the log writer copies it before it returns.
+
+By themselves, a table of four digits and a fraction without a division took a JSON result from 77 to 67 ns. Reading short numbers and
+UTC timestamps without the general parsers took a JSON trade from 198 and 184 to 159 and 154 ns. Protobuf shares both, but its
+decimals are text and its times are nested messages, so it stays above 1.3 times Avro.
+
+Steps of twice the rows gained 0 to 5%, and were not kept, because they double a backlog's latency and memory. Half the rows lost 3%, and half the batch size 4%.
+
+**The main job is still slower than 8f81eaf**, by 6 to 15%. Two profiles of second halves, from different runs, differ by these ns per event: lz4 and
+batches +83, the codecs +59, `OVER` +48, the exchange +10, garbage collection -11, readers -21 and the JIT compiler -68. The stages' gains above
+add up to more than the whole run gained. The operators changed meanwhile too, and no commit was timed by itself.

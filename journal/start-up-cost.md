@@ -71,3 +71,24 @@ One **verified** run of each, side by side with two JSON runs that were also ver
 
 The work on the mixes has made the main job slower. Removing the engine's own lz4 compressor explains about 4 of the 19 points. A profile on another machine, with two
 tasks and a smaller heap, showed no single cause for the rest: `OVER` had 13.4% against 10.1% in the release, checkpoints 2.5% against 0.8%, and garbage collection 5.4% against 1.6%.
+
+## Limits on inlining
+
+The variants above change *when* C2 compiles. Its time is rather in *what*: in one recording, 100 methods had two thirds of it, and many
+were per-batch methods with 3,000 to 10,000 inlined bytecodes. These are seconds of profile samples, on 60 million events, with four unverified runs side by side
+on Zen 3. Each figure is one round. Those with over 20 s for the default had a busy host.
+
+| variant | JIT, default | JIT, variant | efficiency over the default's | second half |
+| --- | --- | --- | --- | --- |
+| `InlineSmallCode=600`, `FreqInlineSize=150` | 18.5 | 11.3 | 1.08 | 0.96 |
+| that, and libraries and per-batch code kept out of C2 | 18.3; 16.5 | 8.7; 8.3 | 1.09; 1.09 | 1.03; 0.99 |
+| `InlineSmallCode=1000` | 21.2 | 17.0 | 1.03 | 0.98 |
+| `FreqInlineSize=100` | 21.2 | 13.5 | 1.02 | 0.99 |
+| `MaxInlineLevel=3` | 23.1 | 18.0 | 0.89 | 0.84 |
+| no tiers | | | 0.98 | 1.01 |
+| fewer loop optimizations, no escape analysis | | | 0.98 | 0.95 |
+| the first row, with the codecs' per-value methods always inlined (kept) | 34.8; 33.8 | 23.3; 17.5 | 1.06; 1.20 | 1.07; 1.12 |
+| the same with JSON | 35.1 | 19.7 | 1.08 | 1.03 |
+
+Without the forced inlining, encoding and decoding lost about 10%. Excluding libraries from C2 adds about 2% to the kept variant, but needs a
+directives file with fifty patterns. A coordinator without C2 saves about 35 ns per event, and was rejected again for the reason above.
