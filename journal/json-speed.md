@@ -55,5 +55,5 @@ In the profiles of the middle row, JSON adds 180 ns of decoding, 175 of encoding
 ## What remains
 
 - Every step allocates and clears its output buffers, and the collector copies those that await a commit. Reusing them would save about 100 ns, but a
-  buffer's owner changes with the shuffle, so it needs reference counts.
+  buffer's owner changes with the shuffle, so it needs reference counts. That was wrong, and [they are now reused](record-path-speed.md#reused-arrays-and-classification-in-loops).
 - Dispatch on the member's type is about 40% of the decoder. Code generated for the predicted layout might save 60 ns.

@@ -21,3 +21,13 @@ The planner does not decide this. A plan version would cost a cut, whereas the r
 
 ## Result
 
+Single unverified pairs with JSON on eight cores, in million events/s of the second half:
+
+| reader | scattered | uneven |
+| --- | --- | --- |
+| decodes alone | 3.30 | 2.20 |
+| offers all batches of a fetch but the first | 3.27 | 2.37 |
+| offers all (kept); the two clusters also exchanged their cores, and the workers had limits on inlining | 3.33 | 2.90 |
+
+Keeping the first batch looked free, but a fetch has only about four batches of 1 MB, and usually arrives while the reader runs a stage. In that
+variant the other threads did 65% of the reader's decoding. The reader still decompresses every batch that has a late record, which is most batches of that size.

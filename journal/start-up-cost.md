@@ -92,3 +92,6 @@ on Zen 3. Each figure is one round. Those with over 20 s for the default had a b
 
 Without the forced inlining, encoding and decoding lost about 10%. Excluding libraries from C2 adds about 2% to the kept variant, but needs a
 directives file with fifty patterns. A coordinator without C2 saves about 35 ns per event, and was rejected again for the reason above.
+
+To reduce the noise, a last round moved each worker to the next four cores twice a second. It gave 483,000 events per CPU-second without the limits, 514,000 with them,
+and 533,000 with the methods that the codecs' steps call inlined too (kept). The second halves had 606,000, 615,000 and 628,000.

@@ -48,7 +48,7 @@ condition, and ignores types.
 ## Heavy partitions
 
 A reader decodes a row and then sends it to every exchange, which took 140 to 370 ns in these runs. b558e7fd can put one exchange by time
-before that work. Decoding in several tasks was not built. A record's class depends on its partition's watermark, which depends on decoding
+before that work. Decoding in several tasks [was built later](shared-decoding.md), and rejected here: a record's class depends on its partition's watermark, which depends on decoding
 all earlier records, so the decoded columns would have to return to the reader. That is an exchange more, and costs about as much as decoding Avro.
 
 With half of mix 5 in one partition, the busiest task had 1.57 times the mean without splits and 1.20 with them, decoding excluded. The
