@@ -23,3 +23,28 @@ marks the page. Aborting the request would also work, but would queue a new one 
 
 Between the loss of a worker and the next generation the true sum is unknown. Showing NULL would break scripts, and a lower number
 would look like a counter reset to Prometheus, so the leader keeps the last complete reports.
+
+## Remedies that run
+
+The advice for a stall ended in `ALTER TABLE trades ADVANCE WATERMARK`, a syntax error. It named only partitions with exactly the lowest watermark, and two paused
+producers rarely have the same one. The statement is irreversible, so its time matters:
+
+| Time | Outcome |
+| --- | --- |
+| The clock | Makes the records of healthy partitions late, and during a replay of history all remaining records. |
+| The highest watermark, with one statement per partition | Up to one statement for each of 64 partitions. |
+| The lowest watermark of the partitions that are not silent | Chosen. One statement per table, which changes no healthy partition. |
+
+If all partitions are silent, the time is the next whole minute, which closes the usual windows and bounds the loss.
+
+A remedy is a separate field of a problem. Finding SQL in the message was simpler, but messages quote rejected records, so a producer could have placed a statement in the console.
+
+## Missing workers
+
+The leader remembers every worker that it has heard from, so "1 of 2" would also have followed each deliberate scale-in. A worker whose last heartbeat said that it
+was draining is therefore omitted. The list is not stored, and a new leader does not know of a worker that failed before its term.
+
+## Resuming a live view
+
+The last row's position is not enough: a subscription from `LATEST` that loses its connection before its first row would skip the outage. Repeating the
+script would also repeat a `CREATE QUERY` before the `SUBSCRIBE`. So the server first sends that one statement and its start position.
