@@ -7,7 +7,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.MissingData;

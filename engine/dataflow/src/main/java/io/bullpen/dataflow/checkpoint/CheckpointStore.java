@@ -8,7 +8,7 @@ import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskAssignment;

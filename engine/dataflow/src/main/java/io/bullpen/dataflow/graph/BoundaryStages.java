@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.edge.RowCounter;
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.physical.PhysicalNode;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.OutgoingBuffer;
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;

@@ -1,5 +1,18 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.DownstreamQueries;
+import io.bullpen.dataflow.graph.state.GraphMemory;
+import io.bullpen.dataflow.graph.state.ManagedOperator;
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.output.OutputBuffers;
+import io.bullpen.dataflow.graph.output.OutputCollector;
+import io.bullpen.dataflow.graph.output.OutputSharing;
+import io.bullpen.dataflow.graph.output.ResultOutput;
+import io.bullpen.dataflow.graph.output.ResultSizeLimit;
+import io.bullpen.dataflow.graph.edge.RowCounter;
+import io.bullpen.dataflow.graph.output.SharedPrefixes;
+import io.bullpen.dataflow.graph.state.StatefulNode;
+import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
@@ -34,13 +47,15 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the operator of each plan node. All tasks bind columns in plan order, so they agree on every exchange. */
+/** Connects the operators of a plan, and assigns them to stages. All tasks bind columns in plan order, so they agree on every exchange. */
 final class GraphBuilder {
     private final PhysicalPlan plan;
-    private final Map<String, ReferenceRows> referenceRows;
     private final int taskIndex;
     private final int taskCount;
     private final GraphMemory memory;
+private final OverInputs overInputs;
+private final DownstreamQueries queries;
+private final OperatorFactory operators;
     private final List<Operator> unmanagedOperators = new ArrayList<>();
     private final BufferPool pool;
     private final List<SourceScan> scans = new ArrayList<>();
@@ -50,19 +65,9 @@ final class GraphBuilder {
     private final OperatorTimer timer = new OperatorTimer();
     private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
-    private final Map<String, StatefulNode> statefulNodes = new LinkedHashMap<>();
-    private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
-    private final Map<GraphParts.StageKeys, SharedKeyTable> keyTables = new HashMap<>();
-    private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
-    private final Map<Object, List<Integer>> queryIdsByChannel = new HashMap<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
-    private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
-    /** The nodes whose rows reach an OVER operator through filters and joins alone. */
-    private final Set<String> overInputIds = new HashSet<>();
 
-    /** The nodes whose rows, directly or through {@code overInputIds}, reach a node that feeds no OVER operator. */
-    private final Set<String> otherInputIds = new HashSet<>();
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
@@ -83,31 +88,27 @@ final class GraphBuilder {
 
         outputs = new OutputCollector(pages);
         this.plan = plan;
-        this.referenceRows = referenceRows;
         this.taskIndex = taskIndex;
         this.taskCount = taskCount;
         this.previous = previous;
         stages = new StageList(taskCount);
         memory = new GraphMemory(pages, stages::flushExchanges);
-        // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
+        overInputs = new OverInputs(plan);
+queries = new DownstreamQueries(plan, outputs);
+operators = new OperatorFactory(referenceRows, taskIndex, taskCount, stages, memory, queries, timer, previous == null ? GraphState.createEmpty() : previous.state());
+// A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
         pool = previous == null ? new BufferPool() : previous.getPool();
         pool.discardFreeBuffers();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
     }
 
     GraphParts buildGraph() {
-
-        plan.nodes().reversed().forEach(this::collectErrorOutputs);
-        plan.nodes().reversed().forEach(this::collectOverInput);
         plan.nodes().forEach(this::addGuardedNode);
         if (previous != null) {
             timer.inheritResult(previous.timer());
             previous.memory().releaseAll();
-            previous.statefulNodes().values().stream()
-                    .filter(node -> !statefulNodes.containsKey(node.getId()))
-                    .forEach(StatefulNode::discardState);
         }
-        statefulNodes.values().forEach(StatefulNode::migrateState);
+        GraphState state = operators.migrateState();
         memory.finishMigration();
         previous = null;
         return new GraphParts(
@@ -121,47 +122,13 @@ final class GraphBuilder {
                 timer,
                 memory,
                 unmanagedOperators,
-                statefulNodes,
-                lookupTables,
-                keyTables,
+                state,
                 pathsByQuery);
     }
 
-    private void collectErrorOutputs(PhysicalNode node) {
-        List<ErrorOutput> errorOutputs = getErrorOutputs(node.id());
-        if (node.operator() instanceof PhysicalOperator.Output output) {
-            StandingQuery query = output.query();
-            errorOutputs.add(new ErrorOutput(query, addBuffers(query, StandingQuery.ERROR_OUTPUT, 1)));
-        }
-        node.inputIds().forEach(inputId -> getErrorOutputs(inputId).addAll(errorOutputs));
-    }
 
-    private boolean feedsOver(PhysicalNode node) {
-        return switch (node.operator()) {
-            case PhysicalOperator.Over _ -> true;
-            case PhysicalOperator.RowWise _ -> overInputIds.contains(node.id());
-            case PhysicalOperator.Scan _,
-                    PhysicalOperator.Exchange _,
-                    PhysicalOperator.Combining _,
-                    PhysicalOperator.PaneAggregate _,
-                    PhysicalOperator.Stateful _,
-                    PhysicalOperator.RowNumber _,
-                    PhysicalOperator.Output _ -> false;
-        };
-    }
 
-    private void collectOverInput(PhysicalNode node) {
-        if (feedsOver(node)) {
-            overInputIds.addAll(node.inputIds());
-        }
-        if (!feedsOver(node) || otherInputIds.contains(node.id())) {
-            otherInputIds.addAll(node.inputIds());
-        }
-    }
 
-    private List<ErrorOutput> getErrorOutputs(String nodeId) {
-        return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
-    }
 
     private NodeOutput getInput(PhysicalNode node) {
         if (node.operator() instanceof PhysicalOperator.Combining combining
@@ -178,7 +145,7 @@ final class GraphBuilder {
                     combining);
         }
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
-        return boundaryStages == null || feedsOver(node)
+        return boundaryStages == null || overInputs.feedsOver(node)
                 ? Objects.requireNonNull(outputsByNodeId.get(node.getOnlyInputId()))
                 : boundaryStages.getFirstStageInput(node);
     }
@@ -190,7 +157,7 @@ final class GraphBuilder {
         }
         var exchange = new PhysicalOperator.Exchange(null, null);
         NodeOutput output = input.deriveOutput(exchange);
-        Operator operator = createOperator(consumer.withOperator(exchange), input, output.getScope());
+        Operator operator = operators.createOperator(consumer.withOperator(exchange), input, output.getScope());
         stages.addOperator(input, operator, output);
         unmanagedOperators.add(operator);
         return delayRows(consumer, output, stageIndex);
@@ -204,7 +171,7 @@ final class GraphBuilder {
 
     private OperatorGuard createGuard(PhysicalNode node) {
         return new OperatorGuard(
-                getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList(), timer);
+                queries.listQueryIds(node), timer);
     }
 
     private void addNode(PhysicalNode node, OperatorGuard guard) {
@@ -232,16 +199,7 @@ final class GraphBuilder {
             return;
         }
         if (node.operator() instanceof PhysicalOperator.Output result) {
-            pathsByQuery.put(result.query().id(), path);
-            profiler.addNode(node, input, () -> 0);
-            OutputBuffers buffers = addBuffers(result.query(), 0, result.query().partitionCount());
-            boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
-                    || result.columns().stream().anyMatch(input.getLineage()::canFail);
-            RowErrorListener listener = bindErrorListener(node, input, input.getScope(), canFail);
-            SharedPrefixes.View shared = outputSharing.findView(input, result);
-            input.getScope()
-                    .addConsumer(guard.guardConsumer(
-                            new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+            addResult(node, result, input, path, guard);
             return;
         }
         if (node.operator() instanceof PhysicalOperator.PaneAggregate pane && pane.owner() != null) {
@@ -249,7 +207,7 @@ final class GraphBuilder {
             return;
         }
         NodeOutput output = input.deriveOutput(node.operator());
-        Operator operator = createOperator(node, input, output.getScope());
+        Operator operator = operators.createOperator(node, input, output.getScope());
         stages.addOperator(input, operator, output);
         addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
         if (!(operator instanceof ManagedOperator)) {
@@ -258,7 +216,7 @@ final class GraphBuilder {
         outputSharing.addOperator(node, input, operator, output);
 
         if (operator instanceof ExchangeOperator exchange) {
-            if (exchange.hasSlices() && overInputIds.contains(node.id())) {
+            if (exchange.hasSlices() && overInputs.isOverInput(node)) {
                 var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
@@ -270,7 +228,20 @@ final class GraphBuilder {
         }
     }
 
-    private void broadcastSplitKeys(
+    private void addResult(PhysicalNode node, PhysicalOperator.Output result, NodeOutput input, QueryPath path, OperatorGuard guard) {
+pathsByQuery.put(result.query().id(), path);
+            profiler.addNode(node, input, () -> 0);
+            OutputBuffers buffers = new OutputBuffers(result.query().id(), 0, result.query().partitionCount(), outputs);
+            boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
+                    || result.columns().stream().anyMatch(input.getLineage()::canFail);
+            RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail);
+            SharedPrefixes.View shared = outputSharing.findView(input, result);
+            input.getScope()
+                    .addConsumer(guard.guardConsumer(
+                            new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+}
+
+private void broadcastSplitKeys(
             PhysicalNode node, PhysicalOperator.Join join, StatefulNode operator, int stageIndex) {
         ExchangeOperator exchange = Objects.requireNonNull(
                         pathsByNodeId.get(node.inputIds().getLast()))
@@ -290,7 +261,7 @@ final class GraphBuilder {
     private void addSplitPane(
             PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
         var builder = new SplitPaneBuilder(
-                stages, (part, rows, downstream) -> createOperator(node.withOperator(part), rows, downstream));
+                stages, (part, rows, downstream) -> operators.createOperator(node.withOperator(part), rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
         addOutput(node, output, builder::getRetainedBytes, path);
     }
@@ -308,131 +279,22 @@ final class GraphBuilder {
         }
         if (operator instanceof StatefulNode over && node.operator() instanceof PhysicalOperator.Over) {
             boundaryStages.addBoundaries(node, over, computedRows);
-        } else if (overInputIds.contains(node.id())) {
+        } else if (overInputs.isOverInput(node)) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputIds(), node.operator());
             boundaryStages.addStatelessCopy(
                     node,
-                    otherInputIds.contains(node.id()),
-                    (input, downstream) -> createOperator(copy, input, downstream));
+                    overInputs.isOtherInput(node),
+                    (input, downstream) -> operators.createOperator(copy, input, downstream));
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }
 
-    private Operator createOperator(PhysicalNode node, NodeOutput input, ExpressionScope downstream) {
-        ExpressionScope scope = input.getScope();
-        return switch (node.operator()) {
-            case PhysicalOperator.RowWise plan -> createFilter(node, plan, input, downstream);
-            case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
-            case PhysicalOperator.PaneAggregate pane ->
-                new PaneNode(
-                        pane,
-                        shareKeyTable(input, pane.keys()),
-                        scope,
-                        downstream,
-                        stages.getStage(input.getStageIndex()),
-                        memory);
-            case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(
-                        exchange,
-                        shareChannel(exchange, input, createGuard(node).queryIds()),
-                        downstream);
-            case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
-            case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
-                throw new IllegalArgumentException("node " + node.id() + " has no operator");
-        };
-    }
 
-    private Operator createFilter(
-            PhysicalNode node, PhysicalOperator.RowWise plan, NodeOutput input, ExpressionScope output) {
-        ExpressionScope scope = input.getScope();
-        return switch (plan) {
-            case PhysicalOperator.Filter(Expression predicate) -> {
-                // FALSE AND error is FALSE, so the conjuncts of a predicate that can fail are not applied in turn.
-                boolean canFail = input.getLineage().canFail(predicate);
-                yield FilterOperator.ofPredicates(
-                        canFail ? List.of(predicate) : Expressions.splitConjuncts(predicate),
-                        scope,
-                        output,
-                        bindErrorListener(node, input, scope.getOriginScope(), canFail));
-            }
-            case PhysicalOperator.ErrorFilter(List<Expression> checked) ->
-                FilterOperator.ofErrorChecks(
-                        checked, scope, output, bindErrorListener(node, input, scope.getOriginScope(), true));
-            case PhysicalOperator.RankFilter filter ->
-                FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join ->
-                FilterOperator.ofJoin(join, lookupTables.computeIfAbsent(join.table(), this::loadTable), scope, output);
-        };
-    }
 
-    private Operator addStatefulNode(
-            String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
-        StatefulNode predecessor =
-                previous == null ? null : previous.statefulNodes().get(nodeId);
-        StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
-                ? predecessor
-                : new StatefulNode(
-                        nodeId,
-                        operator,
-                        new OperatorLinks(input, downstream),
-                        keys -> shareKeyTable(input, keys),
-                        memory,
-                        predecessor);
-        if (operator instanceof PhysicalOperator.WindowMerge merge) {
-            // A reattached operator's table stays available to later plans.
-            shareKeyTable(input, merge.keys());
-        }
-        statefulNodes.put(nodeId, stateful);
-        stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
-        return stateful;
-    }
 
-    private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input, List<Integer> queryIds) {
-        var key = exchange.createChannelKey(input);
-        List<Integer> channelQueryIds = queryIdsByChannel.computeIfAbsent(key, _ -> new ArrayList<>());
-        channelQueryIds.addAll(queryIds);
-        return channelsByKey.computeIfAbsent(
-                key,
-                _ -> new RowChannel(
-                        exchange.routing(),
-                        input.getScope(),
-                        new BoundedLink(
-                                stages.getStage(input.getStageIndex()),
-                                new OperatorGuard(channelQueryIds, timer),
-                                memory.getWorkerLimitBytes()),
-                        taskIndex,
-                        taskCount));
-    }
 
-    private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {
-        var id = new GraphParts.StageKeys(
-                input.getStageIndex(),
-                keys.stream().map(NamedExpression::toReference).toList());
-        SharedKeyTable inherited =
-                previous == null ? null : previous.keyTables().get(id);
-        return keyTables.computeIfAbsent(id, _ -> inherited != null ? inherited : new SharedKeyTable(keys));
-    }
 
-    private LookupTable loadTable(ReferenceTable table) {
-        ReferenceRows rows =
-                Objects.requireNonNull(referenceRows.get(table.name()), "referenceRows has no table " + table.name());
-        LookupTable loaded = previous == null ? null : previous.lookupTables().get(table);
-        return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
-    }
 
-    private RowErrorListener bindErrorListener(
-            PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail) {
-        // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
-        return canFail
-                ? ErrorOutput.bindListener(scope, input.getLineage().layout(), getErrorOutputs(node.id()))
-                : (_, error) -> {
-                    throw new IllegalStateException(
-                            "node %s yielded %s, expected no error".formatted(node.id(), error));
-                };
-    }
 
-    private OutputBuffers addBuffers(StandingQuery query, int firstOutput, int outputCount) {
-        return new OutputBuffers(query.id(), firstOutput, outputCount, outputs);
-    }
 }

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.state.GraphMemory;
+import io.bullpen.dataflow.graph.output.OutputCollector;
+import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.BufferPool;
@@ -13,9 +16,6 @@ import java.util.Map;
  * The wired operators of one task under one plan.
  *
  * @param unmanagedOperators those that cannot free their memory
- * @param statefulNodes by node ID; the next plan takes over their state
- * @param lookupTables the joined tables, which the next plan reuses if their rows are unchanged
- * @param keyTables the key tables of window operators, which the next plan keeps using
  */
 record GraphParts(
         int taskIndex,
@@ -28,14 +28,9 @@ record GraphParts(
         OperatorTimer timer,
         GraphMemory memory,
         List<Operator> unmanagedOperators,
-        Map<String, StatefulNode> statefulNodes,
-        Map<ReferenceTable, LookupTable> lookupTables,
-        Map<StageKeys, SharedKeyTable> keyTables,
+        GraphState state,
         Map<Integer, QueryPath> pathsByQuery) {
     BufferPool getPool() {
         return scans.getFirst().getOutput().getScope().getPool();
     }
-
-    /** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
-    record StageKeys(int stageIndex, List<ColumnReference> columns) {}
 }

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.HashMap;

@@ -1,5 +1,10 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.graph.state.StateFileReader;
+import io.bullpen.dataflow.graph.state.StateFileWriter;
+import io.bullpen.dataflow.graph.state.StatefulNode;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageList;
@@ -74,7 +79,7 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public void restoreState(StoredState stored) {
         stored.takeNodeStates().forEach((nodeId, state) -> {
-            StatefulNode node = parts.statefulNodes().get(nodeId);
+            StatefulNode node = parts.state().statefulNodes().get(nodeId);
             if (node == null) {
                 state.release();
             } else {
@@ -125,7 +130,7 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public long getRetainedBytes() {
-        return parts.statefulNodes().values().stream()
+        return parts.state().statefulNodes().values().stream()
                 .mapToLong(StatefulNode::getRetainedBytes)
                 .sum();
     }
@@ -168,7 +173,7 @@ public final class OperatorGraph implements TaskGraph {
             node.restoreState(state, parts.taskIndex(), parts.taskCount());
         } catch (MemoryExhaustedException exhaustion) {
             throw exhaustion.withQueryIds(listQueryIds(Collections.max(
-                    parts.statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));
+                    parts.state().statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));
         } catch (OutOfMemoryError failure) {
             throw new OperatorException(listQueryIds(node), failure);
         }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.stateless.FilterOperator;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;

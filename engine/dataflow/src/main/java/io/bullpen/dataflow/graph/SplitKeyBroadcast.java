@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.state.ColdKeys;
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.StatefulOperator;
 import java.util.Arrays;

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.state.PaneNode;
+import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -20,16 +23,16 @@ import java.util.List;
  */
 final class SplitPaneBuilder {
     private final StageList stages;
-    private final OperatorFactory factory;
+    private final PartFactory factory;
     private final List<Operator> operators = new ArrayList<>();
 
     /** Creates the operator that runs {@code plan}. */
     @FunctionalInterface
-    interface OperatorFactory {
+    interface PartFactory {
         Operator createOperator(PhysicalOperator plan, NodeOutput input, ExpressionScope downstream);
     }
 
-    SplitPaneBuilder(StageList stages, OperatorFactory factory) {
+    SplitPaneBuilder(StageList stages, PartFactory factory) {
         this.stages = stages;
         this.factory = factory;
     }
@@ -38,7 +41,7 @@ final class SplitPaneBuilder {
     NodeOutput addPane(PhysicalOperator.PaneAggregate pane, NodeOutput input, ExchangeOperator slicedExchange) {
         NodeOutput unsplitRows = stages.addBatchFilter(input, () -> !slicedExchange.isBatchSliced());
         NodeOutput unsplitPartials = stages.addQueue(addOperators(unsplitRows, pane), 1);
-        ((PaneNode) operators.getLast()).charge.markQueued();
+        ((PaneNode) operators.getLast()).markQueued();
         List<NamedExpression> outputKeys = pane.keys().stream()
                 .map(key -> new NamedExpression(key.name(), key.toReference()))
                 .toList();

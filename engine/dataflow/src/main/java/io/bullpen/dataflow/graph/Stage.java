@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.state.StateFileWriter;
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.Step;

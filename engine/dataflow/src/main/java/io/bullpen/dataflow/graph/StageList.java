@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.edge.StepQueue;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.memory.PageList;
@@ -115,7 +118,4 @@ public interface TaskGraph {
             return chunks.stream().map(PagedChunk::takeChunk).toList();
         }
     }
-
-    /** Rows for one result partition of a query, or for its error output, in the layout of {@code EncodedRecords}. */
-    record OutputChunk(int queryId, int output, int rowCount, ByteSlice records) {}
 }

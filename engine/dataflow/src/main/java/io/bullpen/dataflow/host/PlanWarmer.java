@@ -5,7 +5,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.dataflow.graph.OperatorGraph;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.protocol;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.TaskGraph;
 import java.util.List;
@@ -10,12 +11,12 @@ import java.util.List;
  * @param rows the input of the receiver's next stage
  * @param chunks the encoded rows of the outputs that the receiver writes
  */
-public record ShuffleMessage(int sender, int receiver, ByteSlice rows, List<TaskGraph.OutputChunk> chunks) {
+public record ShuffleMessage(int sender, int receiver, ByteSlice rows, List<OutputChunk> chunks) {
     public static long countBytes(List<ShuffleMessage> shuffleMessages) {
         long byteCount = 0;
         for (ShuffleMessage shuffleMessage : shuffleMessages) {
             byteCount += shuffleMessage.rows.length();
-            for (TaskGraph.OutputChunk chunk : shuffleMessage.chunks) {
+            for (OutputChunk chunk : shuffleMessage.chunks) {
                 byteCount += chunk.records().length();
             }
         }

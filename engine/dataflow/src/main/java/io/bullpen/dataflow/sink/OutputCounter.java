@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.sink;
 
 import io.bullpen.catalog.RowCounts;
-import io.bullpen.dataflow.graph.ErrorOutput;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.ErrorOutput;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.StandingQuery;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;

@@ -3,7 +3,7 @@ package io.bullpen.dataflow.sink;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.ReadPosition;

@@ -2,7 +2,7 @@ package io.bullpen.dataflow.sink;
 
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.List;

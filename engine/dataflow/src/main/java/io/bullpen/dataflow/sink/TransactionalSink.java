@@ -6,7 +6,7 @@ import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;

@@ -10,7 +10,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorGraph;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;

@@ -1,7 +1,8 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import java.util.ArrayDeque;
@@ -53,12 +54,12 @@ final class OutgoingMessages {
         for (int offset = 0; offset < messages.size(); offset++) {
             // Each sender begins with another receiver, so that their rounds do not all fill the same one.
             int receiver = (sender + offset) % messages.size();
-            List<TaskGraph.OutputChunk> chunks =
+            List<OutputChunk> chunks =
                     takeChunks(receiver, receiver == sender ? freeBytes : Math.min(freeBytes, maxMessageBytes));
             if (messages.get(receiver).length() > 0 || !chunks.isEmpty()) {
                 shuffleMessages.add(new ShuffleMessage(sender, receiver, messages.get(receiver), chunks));
             }
-            for (TaskGraph.OutputChunk chunk : chunks) {
+            for (OutputChunk chunk : chunks) {
                 freeBytes -= chunk.records().length();
             }
         }
@@ -67,12 +68,12 @@ final class OutgoingMessages {
     }
 
     /** Takes chunks until they reach {@code maxBytes}. */
-    private List<TaskGraph.OutputChunk> takeChunks(int writer, long maxBytes) {
+    private List<OutputChunk> takeChunks(int writer, long maxBytes) {
         Deque<PagedChunk> queue = chunksByWriter.get(writer);
         if (queue == null) {
             return List.of();
         }
-        List<TaskGraph.OutputChunk> chunks = new ArrayList<>();
+        List<OutputChunk> chunks = new ArrayList<>();
         for (long takenBytes = 0; takenBytes < maxBytes && !queue.isEmpty(); ) {
             chunks.add(queue.removeFirst().takeChunk());
             takenBytes += chunks.getLast().records().length();

@@ -6,7 +6,7 @@ import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.HashMap;

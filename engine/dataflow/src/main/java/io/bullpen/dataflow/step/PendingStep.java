@@ -1,9 +1,10 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
@@ -57,7 +58,7 @@ final class PendingStep {
                     .forEach(shuffleMessage -> stageInputs.set(shuffleMessage.sender(), shuffleMessage.rows()));
         }
         for (ShuffleMessage shuffleMessage : bundle.shuffleMessages()) {
-            for (TaskGraph.OutputChunk chunk : shuffleMessage.chunks()) {
+            for (OutputChunk chunk : shuffleMessage.chunks()) {
                 chunksBySender
                         .computeIfAbsent(shuffleMessage.sender(), _ -> new ArrayList<>())
                         .add(new PagedChunk(

@@ -6,7 +6,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.memory.PageList;

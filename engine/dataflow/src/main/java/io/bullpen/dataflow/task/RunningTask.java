@@ -8,7 +8,7 @@ import io.bullpen.dataflow.checkpoint.CheckpointCollector;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.memory.PageStore;

@@ -6,7 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.graph.StoredState;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskAssignment;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteReader;
@@ -20,7 +21,7 @@ final class CollectedOutput {
     private final Map<Integer, List<String>> errorsByQuery = new HashMap<>();
     private final Map<String, Integer> partitionsByQueryAndKey = new HashMap<>();
 
-    void addChunk(TaskGraph.OutputChunk chunk) {
+    void addChunk(OutputChunk chunk) {
         ByteReader records = new ByteReader(chunk.records());
         for (int row = 0; row < chunk.rowCount(); row++) {
             ByteReader body = new ByteReader(records.readBytes(records.readInt()));

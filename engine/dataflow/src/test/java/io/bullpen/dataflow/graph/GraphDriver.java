@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.memory.DiskAccount;

@@ -9,7 +9,7 @@ import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.graph.PagedChunk;
+import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogPartition;

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -72,7 +73,7 @@ public final class NodeCodec {
         header.writeVarint(shuffleMessage.rows().length());
         body.add(shuffleMessage.rows());
         header.writeVarint(shuffleMessage.chunks().size());
-        for (TaskGraph.OutputChunk chunk : shuffleMessage.chunks()) {
+        for (OutputChunk chunk : shuffleMessage.chunks()) {
             header.writeVarint(chunk.queryId());
             header.writeVarint(chunk.output());
             header.writeVarint(chunk.rowCount());
@@ -101,9 +102,9 @@ public final class NodeCodec {
         int sender = header.readVarintAsInt();
         int receiver = header.readVarintAsInt();
         ByteSlice rows = body.readBytes(header.readVarintAsInt());
-        List<TaskGraph.OutputChunk> chunks = new ArrayList<>();
+        List<OutputChunk> chunks = new ArrayList<>();
         for (int remaining = header.readVarintAsInt(); remaining > 0; remaining--) {
-            chunks.add(new TaskGraph.OutputChunk(
+            chunks.add(new OutputChunk(
                     header.readVarintAsInt(),
                     header.readVarintAsInt(),
                     header.readVarintAsInt(),

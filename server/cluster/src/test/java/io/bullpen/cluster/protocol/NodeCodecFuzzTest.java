@@ -1,5 +1,6 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -31,7 +32,7 @@ class NodeCodecFuzzTest {
                                 List.of(
                                         new ShuffleMessage(4, 3, rows, List.of()),
                                         new ShuffleMessage(
-                                                4, 2, rows, List.of(new TaskGraph.OutputChunk(7, 8, 1, rows)))))),
+                                                4, 2, rows, List.of(new OutputChunk(7, 8, 1, rows)))))),
                 new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteReader;
@@ -97,7 +98,7 @@ public final class FileStream {
                 return new ResultTable(plan.columns(), rows);
             }
 
-            for (TaskGraph.OutputChunk chunk : dataflow.runPendingRows(step.get(), inputs)) {
+            for (OutputChunk chunk : dataflow.runPendingRows(step.get(), inputs)) {
                 for (ByteReader records = new ByteReader(chunk.records()); records.getRemaining() > 0; ) {
                     ByteSlice value = LocalOutput.readValue(records);
                     if (chunk.output() == StandingQuery.ERROR_OUTPUT) {

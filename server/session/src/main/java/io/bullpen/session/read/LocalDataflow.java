@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
@@ -78,8 +79,8 @@ public final class LocalDataflow {
     }
 
     /** Runs {@code step} over its part of {@code rows}, with a cut at each change to a reference table. */
-    List<TaskGraph.OutputChunk> runPendingRows(Step step, List<PendingRows> rows) {
-        List<TaskGraph.OutputChunk> chunks = new ArrayList<>();
+    List<OutputChunk> runPendingRows(Step step, List<PendingRows> rows) {
+        List<OutputChunk> chunks = new ArrayList<>();
         for (Position start = step.start(); step.end().isAbove(start); ) {
             boolean cut = !changeTimes.isEmpty()
                     && changeTimes.element() <= step.end().timeNanos();
@@ -95,9 +96,9 @@ public final class LocalDataflow {
     }
 
     /** Runs every stage for {@code step}, and returns its results and errors. */
-    public List<TaskGraph.OutputChunk> runStep(Step step, List<? extends TaskGraph.SourceRows> rows) {
+    public List<OutputChunk> runStep(Step step, List<? extends TaskGraph.SourceRows> rows) {
         TaskGraph.StageOutput output = graph.runSourceStage(step, rows);
-        List<TaskGraph.OutputChunk> chunks = new ArrayList<>(output.takeChunks());
+        List<OutputChunk> chunks = new ArrayList<>(output.takeChunks());
         for (int stage = 1; stage < graph.getStageCount(); stage++) {
             output = graph.runStage(stage, step, output.messages());
             chunks.addAll(output.takeChunks());

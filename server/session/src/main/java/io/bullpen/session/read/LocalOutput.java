@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -33,7 +34,7 @@ final class LocalOutput {
         return chunks.isEmpty();
     }
 
-    void addChunk(TaskGraph.OutputChunk chunk) {
+    void addChunk(OutputChunk chunk) {
         ByteReader records = new ByteReader(chunk.records());
         if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
             errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));

@@ -1,5 +1,6 @@
 package io.bullpen.benchmark.graph;
 
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Hashing;
@@ -39,7 +40,7 @@ final class GraphTotals {
     /** The checksum is a sum over the records, so it does not depend on their order. */
     void addOutput(TaskGraph.StageOutput output) {
         exchangeBytes += output.messages().stream().mapToLong(ByteSlice::length).sum();
-        for (TaskGraph.OutputChunk chunk : output.takeChunks()) {
+        for (OutputChunk chunk : output.takeChunks()) {
             resultCount += chunk.rowCount();
             ByteReader records = new ByteReader(chunk.records());
             while (records.getRemaining() > 0) {

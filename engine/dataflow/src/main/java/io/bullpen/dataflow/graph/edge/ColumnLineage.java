@@ -1,0 +1,75 @@
+package io.bullpen.dataflow.graph.edge;
+
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.SessionGroups;
+import io.bullpen.plan.physical.SessionStarts;
+import io.bullpen.plan.physical.TopRows;
+import io.bullpen.plan.table.SequenceLayout;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the columns on the path from the scan to a node.
+ *
+ * @param computedColumns the results of frames, windows, joins and unions. Only they may hold an error, or be absent from the next plan.
+ * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
+ * @param timeAlias the column that equals TIME; null after a window, whose rows have times of their own
+ * @param layout that of the rows' sequences, unless they are negative
+ */
+public record ColumnLineage(
+        Set<ColumnReference> computedColumns,
+        Set<Expression> partitionColumns,
+        @Nullable ColumnReference timeAlias,
+        SequenceLayout layout) {
+    public boolean canFail(Expression expression) {
+        return Expressions.canFail(expression, computedColumns);
+    }
+
+    ColumnLineage deriveAfter(PhysicalOperator operator) {
+        Set<ColumnReference> computed = new HashSet<>();
+        Set<Expression> renamed = new HashSet<>();
+        switch (operator) {
+            case PhysicalOperator.Over over ->
+                over.calls()
+                        .forEach(started ->
+                                computed.add(started.call().aggregate().toReference()));
+            case PhysicalOperator.WindowMerge merge -> {
+                Collections.addAll(computed, merge.windowStart(), merge.windowEnd());
+                merge.calls().forEach(call -> computed.add(call.toReference()));
+            }
+            case PhysicalOperator.PaneAggregate pane ->
+                pane.keys().stream()
+                        .filter(key -> partitionColumns.contains(key.expression()))
+                        .forEach(key -> renamed.add(key.toReference()));
+            case SessionGroups sessions -> computed.addAll(sessions.listStateParts());
+            case FilledWindows filled -> computed.addAll(filled.listStateParts());
+            case TopRows top -> {
+                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
+            }
+            case PhysicalOperator.Combining combining -> {
+                combining
+                        .inputColumns()
+                        .forEach(columns -> columns.forEach(column -> computed.add(column.toReference())));
+                return new ColumnLineage(computed, Set.of(), null, layout);
+            }
+            case PhysicalOperator.Scan _,
+                    PhysicalOperator.RowWise _,
+                    PhysicalOperator.Exchange _,
+                    PhysicalOperator.RowNumber _,
+                    SessionStarts _,
+                    PhysicalOperator.Output _ -> {
+                return this;
+            }
+        }
+        computed.addAll(computedColumns);
+        renamed.addAll(partitionColumns);
+        return new ColumnLineage(
+                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, layout);
+    }
+}

@@ -1,0 +1,72 @@
+package io.bullpen.dataflow.graph.output;
+
+import io.bullpen.catalog.Json;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.EncodedRecords;
+import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Position;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.expression.RowErrorListener;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one JSON record for each row that an evaluation error removes from a query. */
+public final class ErrorOutput {
+    private static final Json JSON = new Json();
+
+    private final StandingQuery query;
+
+    private final OutputBuffers buffers;
+
+    ErrorOutput(StandingQuery query, OutputBuffers buffers) {
+        this.query = query;
+
+        this.buffers = buffers;
+    }
+
+    int getQueryId() {
+        return query.id();
+    }
+
+    /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
+    static RowErrorListener bindListener(InputBinder input, SequenceLayout layout, List<ErrorOutput> outputs) {
+        ColumnReader times = input.bind(PhysicalOperator.TIME);
+        ColumnReader sequences = input.bind(PhysicalOperator.SEQUENCE);
+        return (row, error) -> {
+            Position position =
+                    new Position(times.read().getWords()[row], sequences.read().getWords()[row]);
+            outputs.forEach(output -> output.writeError(position, layout, error));
+        };
+    }
+
+    /** Returns the {@code reason} of the first of the encoded error {@code records}. */
+    public static String readFirstReason(ByteSlice records) {
+        ByteReader source = new ByteReader(records);
+        ByteReader body = new ByteReader(source.readBytes(source.readInt()));
+        var _ = body.readString();
+        return String.valueOf(JSON.decodeValue(body.readBytes(body.readVarintAsInt()), Map.class)
+                .get("reason"));
+    }
+
+    private void writeError(Position position, SequenceLayout layout, EvaluationError error) {
+        boolean sourceRow = position.sequence() >= 0;
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("query", query.name());
+        fields.put("query_id", query.id());
+        fields.put("reason", error.getReason());
+        fields.put("event_time", Instant.EPOCH.plusNanos(position.timeNanos()).toString());
+        fields.put("partition", sourceRow ? layout.getPartition(position.sequence()) : null);
+        fields.put("offset", sourceRow ? layout.getOffset(position.sequence()) : null);
+        EncodedRecords.appendRecord(buffers.openWriters()[0], ByteSlice.ofUtf8(query.name()), JSON.encodeValue(fields));
+        buffers.addRowCount(0, 1);
+        buffers.finishAppending();
+    }
+}

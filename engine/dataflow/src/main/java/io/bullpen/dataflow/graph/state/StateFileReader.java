@@ -1,0 +1,245 @@
+package io.bullpen.dataflow.graph.state;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the state of each node in what {@link StateFileWriter} wrote. It reads a snapshot or page only on request. */
+public final class StateFileReader {
+    private static final int MAX_HEADER_BYTES = 1024;
+
+    private final PageList file = new PageList();
+    private final Map<String, NodeState> previousStates;
+    private final Map<String, NodeState> states = new LinkedHashMap<>();
+    private long offset;
+    private int remainingEntryCount;
+    private @Nullable String openNodeId;
+
+    /** Where the entries of {@link #openNodeId} begin. */
+    private long openOffset;
+
+    private record Extent(PageList file, long offset, int length) {
+        ByteSlice readBytes() {
+            return file.readBytes(offset, length);
+        }
+
+        void retain() {
+            file.forEachPage(offset, length, Page::retain);
+        }
+
+        public void release() {
+            file.forEachPage(offset, length, Page::release);
+        }
+    }
+
+    /** {@code extent} is null if the page is only in a file that precedes those being read. */
+    private record StoredPage(@Nullable Extent extent, IntArrayList removedHashes) {}
+
+    /** The location of one node's state. It holds references to those parts of the files until they are read. */
+    public static final class NodeState {
+        /** The latest snapshot and the later deltas. It stays empty until the first snapshot. */
+        private final List<Extent> chain = new ArrayList<>();
+
+        private final Map<Integer, StoredPage> pagesByNumber = new LinkedHashMap<>();
+
+        /** Why the state was not kept, or null. */
+        private @Nullable MemoryExhaustedException exhaustion;
+
+        @Nullable
+        public MemoryExhaustedException getExhaustion() {
+            return exhaustion;
+        }
+
+        /** Returns a list that reads an element each time that it is accessed. */
+        public List<ByteSlice> listChain() {
+            return new AbstractList<>() {
+                @Override
+                public ByteSlice get(int index) {
+                    return chain.get(index).readBytes();
+                }
+
+                @Override
+                public int size() {
+                    return chain.size();
+                }
+            };
+        }
+
+        long getLargestPartBytes() {
+            return chain.stream().mapToLong(Extent::length).max().orElseThrow();
+        }
+
+        /** Releases the chain, and then each page after passing it and the hashes of its removed keys to {@code consumer}. */
+        void drainPages(BiConsumer<ByteSlice, int[]> consumer) {
+            chain.forEach(Extent::release);
+            for (StoredPage page : pagesByNumber.values()) {
+                Extent extent = Objects.requireNonNull(page.extent());
+                ByteSlice snapshot = extent.readBytes();
+                extent.release();
+                consumer.accept(snapshot, page.removedHashes().toIntArray());
+            }
+        }
+
+        void retain() {
+            streamExtents().forEach(Extent::retain);
+        }
+
+        public void release() {
+            streamExtents().forEach(Extent::release);
+        }
+
+        private Stream<Extent> streamExtents() {
+            return Stream.concat(
+                    chain.stream(), pagesByNumber.values().stream().flatMap(page -> Stream.ofNullable(page.extent())));
+        }
+
+        boolean isComplete() {
+            return exhaustion != null
+                    || (!chain.isEmpty() && pagesByNumber.values().stream().allMatch(page -> page.extent() != null));
+        }
+    }
+
+    /** Takes over the states in the same task's previous file, and releases each once this file has superseded it. */
+    StateFileReader(Map<String, NodeState> previousStates) {
+        this.previousStates = previousStates;
+    }
+
+    void addPage(Page page) {
+        file.addPage(page);
+        readEntries(MAX_HEADER_BYTES);
+        releaseClosedNodes();
+    }
+
+    /** Adds the bytes that this reader keeps of each node to {@code bytesByNodeId}. */
+    void countBytes(Map<String, Long> bytesByNodeId) {
+        List.of(states, previousStates)
+                .forEach(byId -> byId.forEach((nodeId, state) -> state.streamExtents()
+                        .forEach(extent -> bytesByNodeId.merge(nodeId, (long) extent.length(), Long::sum))));
+    }
+
+    /** Releases a node, and ignores its later entries. */
+    void discardNode(String nodeId, MemoryExhaustedException exhaustion) {
+        NodeState discarded = new NodeState();
+        discarded.exhaustion = exhaustion;
+        Optional.ofNullable(previousStates.replace(nodeId, discarded)).ifPresent(NodeState::release);
+        Optional.ofNullable(states.replace(nodeId, discarded))
+                .filter(_ -> !nodeId.equals(openNodeId))
+                .ifPresent(NodeState::release);
+        releaseClosedNodes();
+    }
+
+    /** A closed node has references of its own to its pages. */
+    private void releaseClosedNodes() {
+        NodeState open = states.get(openNodeId);
+        file.releaseBefore(open == null || open.exhaustion != null ? offset : openOffset);
+    }
+
+    /** Returns the state of each node in the file, by node ID. */
+    Map<String, NodeState> finishFile() {
+        readEntries(1);
+        closeNode();
+        previousStates.values().forEach(NodeState::release);
+        file.release();
+        return states;
+    }
+
+    /** Reads the entries that have arrived, as long as {@code minBytes} remain. */
+    private void readEntries(int minBytes) {
+        while (file.getLength() - offset >= minBytes) {
+            if (remainingEntryCount == 0) {
+                checkVersion(readHeader(ByteReader::readVarint));
+                remainingEntryCount = readHeader(ByteReader::readVarintAsInt);
+                continue;
+            }
+            long entryOffset = offset;
+            String nodeId = readHeader(ByteReader::readString);
+            int kind = readHeader(ByteReader::readByte);
+            Extent content = skipExtent(readHeader(ByteReader::readInt));
+            if (offset > file.getLength()) {
+                offset = entryOffset;
+                return;
+            }
+            if (!nodeId.equals(openNodeId)) {
+                closeNode();
+                openNodeId = nodeId;
+                openOffset = entryOffset;
+            }
+            addEntry(nodeId, kind, content);
+            remainingEntryCount--;
+        }
+    }
+
+    private void closeNode() {
+        if (openNodeId != null) {
+            Objects.requireNonNull(states.get(openNodeId)).retain();
+            Optional.ofNullable(previousStates.remove(openNodeId)).ifPresent(NodeState::release);
+        }
+    }
+
+    private void addEntry(String nodeId, int kind, Extent content) {
+        NodeState previous = previousStates.getOrDefault(nodeId, new NodeState());
+        NodeState kept = states.computeIfAbsent(nodeId, _ -> previous.exhaustion == null ? new NodeState() : previous);
+        NodeState state = kept.exhaustion == null ? kept : new NodeState();
+        if (kind == StateFileWriter.DIRECTORY) {
+            readDirectory(new ByteReader(content.readBytes()), previous, state);
+        } else if (kind == StateFileWriter.SNAPSHOT) {
+            state.chain.add(content);
+        } else if (!previous.chain.isEmpty()) {
+            state.chain.addAll(previous.chain);
+            state.chain.add(content);
+        }
+    }
+
+    private void readDirectory(ByteReader directory, NodeState previous, NodeState state) {
+        while (directory.getRemaining() > 0) {
+            int number = directory.readVarintAsInt();
+            int length = directory.readVarintAsInt();
+            int[] removedHashes = new int[directory.readVarintAsInt()];
+            Arrays.setAll(removedHashes, _ -> directory.readInt());
+            StoredPage earlier = previous.pagesByNumber.get(number);
+            Extent earlierExtent = earlier == null ? null : earlier.extent();
+            state.pagesByNumber.put(
+                    number,
+                    new StoredPage(length > 0 ? skipExtent(length) : earlierExtent, IntArrayList.wrap(removedHashes)));
+        }
+    }
+
+    private <T> T readHeader(Function<ByteReader, T> fieldReader) {
+        ByteSlice bytes = file.readBytes(offset, MAX_HEADER_BYTES);
+        ByteReader source = new ByteReader(bytes);
+        T field = fieldReader.apply(source);
+        offset += bytes.length() - source.getRemaining();
+        return field;
+    }
+
+    private Extent skipExtent(int length) {
+        offset += length;
+        return new Extent(file, offset - length, length);
+    }
+
+    private static void checkVersion(long version) {
+        if (version < 1 || version > StateFileWriter.VERSION) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "state file has version %d, but this release reads versions 1 to %d; run the release that wrote it"
+                            .formatted(version, StateFileWriter.VERSION));
+        }
+    }
+}

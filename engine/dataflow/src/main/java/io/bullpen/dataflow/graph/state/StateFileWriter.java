@@ -1,0 +1,129 @@
+package io.bullpen.dataflow.graph.state;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.runtime.StatefulOperator;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PrimitiveIterator;
+import java.util.function.Predicate;
+
+/**
+ * Writes a section of a task's state file, which has one section per stage. The result consists of pages, so that only
+ * one operator's entry is in memory at a time, and the pages of evicted keys are not even read.
+ *
+ * <pre>
+ * section:   | version: varint | entry count: varint | entries |
+ * entry:     | node ID: string | kind: byte | length: int32 | snapshot, delta or directory | after a directory: its new pages |
+ * directory: | for each page: number: varint | length: varint, or 0 if the previous file lists the page |
+ *              removed key count: varint | their hashes: int32 |
+ * </pre>
+ *
+ * <p>A node has a snapshot or delta of its resident keys, and then directories of all its pages. Version 1 had no pages.
+ */
+public final class StateFileWriter {
+    static final int VERSION = 2;
+    static final int DELTA = 0;
+    static final int SNAPSHOT = 1;
+    static final int DIRECTORY = 2;
+
+    private static final int MAX_DIRECTORY_PAGES = 4096;
+
+    private final PageStore store;
+    private final PageList entries = new PageList();
+    private int entryCount;
+
+    private StateFileWriter(PageStore store) {
+        this.store = store;
+    }
+
+    /** Returns the section of a stage in the next checkpoint. */
+    public static PageList writeCheckpoint(List<StatefulNode> nodes, int chainLength, PageStore store) {
+        StateFileWriter writer = new StateFileWriter(store);
+        // A node's phase is its rank by size, which keeps the largest snapshots apart. Only its first snapshot uses it.
+        List<StatefulNode> ranked =
+                nodes.stream().allMatch(node -> node.getSchedule().hasSnapshot()) ? nodes : sortBySize(nodes);
+        for (int rank = 0; rank < ranked.size(); rank++) {
+            StatefulNode node = ranked.get(rank);
+            writer.writeNode(
+                    node.getId(),
+                    node,
+                    node.getSchedule().advanceToCheckpoint(chainLength, rank),
+                    ColdPage::markCheckpointed);
+            node.getSchedule().markWritten();
+        }
+        return writer.finishSection();
+    }
+
+    /** Returns the state of a suspended query. It resumes under other node IDs, so its nodes are named by their indexes. */
+    public static PageList writeQueryState(List<StatefulNode> nodes, PageStore store) {
+        StateFileWriter writer = new StateFileWriter(store);
+        for (int index = 0; index < nodes.size(); index++) {
+            writer.writeNode(Integer.toString(index), nodes.get(index), /* complete= */ true, _ -> false);
+            nodes.get(index).getSchedule().invalidateDeltas();
+        }
+        return writer.finishSection();
+    }
+
+    private void writeNode(String name, StatefulNode node, boolean complete, Predicate<ColdPage> isInPreviousFile) {
+        boolean delta = !complete && node.getSchedule().isDeltaPossible();
+        ByteSlice state = node.tryWriteState(delta ? StatefulOperator::writeDelta : StatefulOperator::writeSnapshot);
+        if (state == null) {
+            // A snapshot repeats the strings that an operator holds once, so it can be far larger.
+            node.evictKeys();
+            delta = false;
+            state = Objects.requireNonNull(node.tryWriteState(StatefulOperator::writeSnapshot));
+        }
+        addEntry(name, delta ? DELTA : SNAPSHOT, state);
+        ColdKeys coldKeys = node.getColdKeys();
+        for (PrimitiveIterator.OfInt numbers = coldKeys.streamPageNumbers().iterator(); numbers.hasNext(); ) {
+            ByteWriter directory = new ByteWriter();
+            PageList newPages = new PageList();
+            for (int count = 0; count < MAX_DIRECTORY_PAGES && numbers.hasNext(); count++) {
+                int number = numbers.nextInt();
+                ColdPage page = coldKeys.getPage(number);
+                boolean omitted = isInPreviousFile.test(page) && !complete;
+                directory.writeVarint(number);
+                directory.writeVarint(omitted ? 0 : page.getBytes().getLength());
+                directory.writeVarint(page.getRemovedHashes().length);
+                for (int hash : page.getRemovedHashes()) {
+                    directory.writeInt(hash);
+                }
+                if (!omitted) {
+                    newPages.addPage(page.getBytes().retain());
+                }
+            }
+            addEntry(name, DIRECTORY, directory.toSlice());
+            entries.addPages(newPages);
+        }
+    }
+
+    private void addEntry(String name, int kind, ByteSlice content) {
+        ByteWriter header = new ByteWriter();
+        header.writeString(name);
+        header.writeByte(kind);
+        header.writeInt(content.length());
+        entries.addPage(Page.of(header.toSlice()));
+        entries.addPage(store.addPage(content));
+        entryCount++;
+    }
+
+    private PageList finishSection() {
+        ByteWriter header = new ByteWriter();
+        header.writeVarint(VERSION);
+        header.writeVarint(entryCount);
+        PageList section = PageList.of(header.toSlice());
+        section.addPages(entries);
+        return section;
+    }
+
+    private static List<StatefulNode> sortBySize(List<StatefulNode> nodes) {
+        return nodes.stream()
+                .sorted(Comparator.comparingLong(StatefulNode::getRetainedBytes).reversed())
+                .toList();
+    }
+}

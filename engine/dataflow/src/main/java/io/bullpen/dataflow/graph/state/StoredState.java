@@ -1,0 +1,59 @@
+package io.bullpen.dataflow.graph.state;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
+import io.bullpen.dataflow.memory.Page;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
+public final class StoredState {
+    private Map<String, StateFileReader.NodeState> states = new HashMap<>();
+    private StateFileReader reader = new StateFileReader(states);
+    private int fileCount;
+
+    /** Adds the next part of the current file, takes over the caller's reference to it, and returns this state. */
+    public StoredState addPage(Page page) {
+        reader.addPage(page);
+        return this;
+    }
+
+    /** Returns the page of {@code allocator}. While that finds no room, the largest node of {@code taskStates} is discarded. */
+    public static Page allocatePage(Supplier<Page> allocator, List<StoredState> taskStates) {
+        try {
+            return allocator.get();
+        } catch (MemoryExhaustedException exhaustion) {
+            Map<String, Long> bytesByNodeId = new HashMap<>();
+            taskStates.forEach(state -> state.reader.countBytes(bytesByNodeId));
+            String largestId = bytesByNodeId.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .orElseThrow(() -> exhaustion)
+                    .getKey();
+            taskStates.forEach(state -> state.reader.discardNode(largestId, exhaustion));
+            return allocatePage(allocator, taskStates);
+        }
+    }
+
+    /** Ends the current file, and returns this state. */
+    public StoredState finishFile() {
+        states = reader.finishFile();
+        reader = new StateFileReader(states);
+        fileCount++;
+        return this;
+    }
+
+    /** Returns the state of each node in the last file, by node ID. The caller drains or releases each. */
+    public Map<String, StateFileReader.NodeState> takeNodeStates() {
+        states.forEach((nodeId, state) -> {
+            if (!state.isComplete()) {
+                throw new QueryException(
+                        SqlState.DATA_CORRUPTED,
+                        "node %s has no snapshot in its %d state files".formatted(nodeId, fileCount));
+            }
+        });
+        return states;
+    }
+}
