@@ -8,18 +8,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Divides one thread between foreground actions, which are submitted to this scheduler, and background actions. The
  * background gets all idle time, and a tenth of the time while foreground actions wait. Each class keeps its order.
  */
-public final class PriorityScheduler implements Scheduler {
+public final class PriorityScheduler extends DelegatingScheduler {
     private static final int FOREGROUND_TO_BACKGROUND_RATIO = 9;
 
-    private final Scheduler thread;
     private final AtomicInteger foregroundCount = new AtomicInteger();
     private final AtomicInteger backgroundCount = new AtomicInteger();
     private final Queue<Runnable> backgroundActions = new ConcurrentLinkedQueue<>();
-    private final Scheduler background = new Background();
+    private final Scheduler background;
     private long backgroundDueMillis = Long.MIN_VALUE;
 
     public PriorityScheduler(Scheduler thread) {
-        this.thread = thread;
+        super(thread);
+background = new Background(thread);
     }
 
     public Scheduler getBackground() {
@@ -27,24 +27,9 @@ public final class PriorityScheduler implements Scheduler {
     }
 
     @Override
-    public long getEpochMillis() {
-        return thread.getEpochMillis();
-    }
-
-    @Override
-    public long getElapsedMillis() {
-        return thread.getElapsedMillis();
-    }
-
-    @Override
-    public long getElapsedNanos() {
-        return thread.getElapsedNanos();
-    }
-
-    @Override
     public void execute(Runnable action) {
         foregroundCount.incrementAndGet();
-        thread.execute(() -> {
+        parent.execute(() -> {
             foregroundCount.decrementAndGet();
             action.run();
         });
@@ -52,13 +37,13 @@ public final class PriorityScheduler implements Scheduler {
 
     @Override
     public void schedule(long delayMillis, Runnable action) {
-        thread.schedule(delayMillis, action);
+        parent.schedule(delayMillis, action);
     }
 
     private void runBackgroundActions() {
-        long startMillis = thread.getElapsedMillis();
+        long startMillis = parent.getElapsedMillis();
         if (foregroundCount.get() > 0 && startMillis < backgroundDueMillis) {
-            thread.execute(this::runBackgroundActions);
+            parent.execute(this::runBackgroundActions);
             return;
         }
         // Most actions only record a message, so those that are queued run together until one takes measurable time.
@@ -67,41 +52,30 @@ public final class PriorityScheduler implements Scheduler {
         long endMillis = startMillis;
         for (; runCount < queuedCount && endMillis == startMillis; runCount++) {
             backgroundActions.remove().run();
-            endMillis = thread.getElapsedMillis();
+            endMillis = parent.getElapsedMillis();
         }
         backgroundDueMillis = endMillis + FOREGROUND_TO_BACKGROUND_RATIO * (endMillis - startMillis);
         if (backgroundCount.addAndGet(-runCount) > 0) {
-            thread.execute(this::runBackgroundActions);
+            parent.execute(this::runBackgroundActions);
         }
     }
 
-    private final class Background implements Scheduler {
-        @Override
-        public long getEpochMillis() {
-            return thread.getEpochMillis();
-        }
-
-        @Override
-        public long getElapsedMillis() {
-            return thread.getElapsedMillis();
-        }
-
-        @Override
-        public long getElapsedNanos() {
-            return thread.getElapsedNanos();
-        }
+    private final class Background extends DelegatingScheduler {
+Background(Scheduler thread) {
+super(thread);
+}
 
         @Override
         public void execute(Runnable action) {
             backgroundActions.add(action);
             if (backgroundCount.getAndIncrement() == 0) {
-                thread.execute(PriorityScheduler.this::runBackgroundActions);
+                parent.execute(PriorityScheduler.this::runBackgroundActions);
             }
         }
 
         @Override
         public void schedule(long delayMillis, Runnable action) {
-            thread.schedule(delayMillis, () -> execute(action));
+            parent.schedule(delayMillis, () -> execute(action));
         }
     }
 }

@@ -12,14 +12,13 @@ import java.util.function.Supplier;
  * stop running once it is closed, and the first failure closes it. So a component has one failure path, and its
  * callbacks need not test whether it is still alive.
  */
-public final class Scope implements Scheduler, AutoCloseable {
-    private final Scheduler parent;
+public final class Scope extends DelegatingScheduler implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final List<Runnable> closeActions = new ArrayList<>();
     private boolean closed;
 
     public Scope(Scheduler parent, Consumer<Throwable> failureHandler) {
-        this.parent = parent;
+        super(parent);
         this.failureHandler = failureHandler;
     }
 
@@ -27,21 +26,6 @@ public final class Scope implements Scheduler, AutoCloseable {
     public static Throwable unwrapFailure(Throwable failure) {
         Throwable cause = failure.getCause();
         return failure instanceof CompletionException && cause != null ? cause : failure;
-    }
-
-    @Override
-    public long getEpochMillis() {
-        return parent.getEpochMillis();
-    }
-
-    @Override
-    public long getElapsedMillis() {
-        return parent.getElapsedMillis();
-    }
-
-    @Override
-    public long getElapsedNanos() {
-        return parent.getElapsedNanos();
     }
 
     @Override
