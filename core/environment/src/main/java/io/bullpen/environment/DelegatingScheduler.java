@@ -2,11 +2,11 @@ package io.bullpen.environment;
 
 /** A scheduler that runs its actions on the thread of {@code parent}, and has its clock. */
 public abstract class DelegatingScheduler implements Scheduler {
-final Scheduler parent;
+    final Scheduler parent;
 
-DelegatingScheduler(Scheduler parent) {
-this.parent = parent;
-}
+    DelegatingScheduler(Scheduler parent) {
+        this.parent = parent;
+    }
 
     @Override
     public final long getEpochMillis() {
@@ -22,5 +22,4 @@ this.parent = parent;
     public final long getElapsedNanos() {
         return parent.getElapsedNanos();
     }
-
 }

@@ -19,7 +19,7 @@ public final class PriorityScheduler extends DelegatingScheduler {
 
     public PriorityScheduler(Scheduler thread) {
         super(thread);
-background = new Background(thread);
+        background = new Background(thread);
     }
 
     public Scheduler getBackground() {
@@ -61,9 +61,9 @@ background = new Background(thread);
     }
 
     private final class Background extends DelegatingScheduler {
-Background(Scheduler thread) {
-super(thread);
-}
+        Background(Scheduler thread) {
+            super(thread);
+        }
 
         @Override
         public void execute(Runnable action) {

@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.output.OutgoingBuffer;
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.graph.output.OutgoingBuffer;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

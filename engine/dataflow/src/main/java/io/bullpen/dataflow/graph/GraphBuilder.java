@@ -1,49 +1,33 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.output.DownstreamQueries;
-import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.dataflow.graph.state.ManagedOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.edge.RowCounter;
+import io.bullpen.dataflow.graph.edge.Union;
+import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputBuffers;
 import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.output.OutputSharing;
 import io.bullpen.dataflow.graph.output.ResultOutput;
 import io.bullpen.dataflow.graph.output.ResultSizeLimit;
-import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.output.SharedPrefixes;
+import io.bullpen.dataflow.graph.state.GraphMemory;
+import io.bullpen.dataflow.graph.state.ManagedOperator;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
-import io.bullpen.exchange.RowChannel;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupTable;
-import io.bullpen.runtime.stateless.RowNumberOperator;
-import io.bullpen.runtime.window.RankFilter;
-import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +37,9 @@ final class GraphBuilder {
     private final int taskIndex;
     private final int taskCount;
     private final GraphMemory memory;
-private final OverInputs overInputs;
-private final DownstreamQueries queries;
-private final OperatorFactory operators;
+    private final OverInputs overInputs;
+    private final DownstreamQueries queries;
+    private final OperatorFactory operators;
     private final List<Operator> unmanagedOperators = new ArrayList<>();
     private final BufferPool pool;
     private final List<SourceScan> scans = new ArrayList<>();
@@ -66,8 +50,6 @@ private final OperatorFactory operators;
     private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
-
-
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
@@ -94,9 +76,17 @@ private final OperatorFactory operators;
         stages = new StageList(taskCount);
         memory = new GraphMemory(pages, stages::flushExchanges);
         overInputs = new OverInputs(plan);
-queries = new DownstreamQueries(plan, outputs);
-operators = new OperatorFactory(referenceRows, taskIndex, taskCount, stages, memory, queries, timer, previous == null ? GraphState.createEmpty() : previous.state());
-// A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
+        queries = new DownstreamQueries(plan, outputs);
+        operators = new OperatorFactory(
+                referenceRows,
+                taskIndex,
+                taskCount,
+                stages,
+                memory,
+                queries,
+                timer,
+                previous == null ? GraphState.createEmpty() : previous.state());
+        // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
         pool = previous == null ? new BufferPool() : previous.getPool();
         pool.discardFreeBuffers();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
@@ -125,10 +115,6 @@ operators = new OperatorFactory(referenceRows, taskIndex, taskCount, stages, mem
                 state,
                 pathsByQuery);
     }
-
-
-
-
 
     private NodeOutput getInput(PhysicalNode node) {
         if (node.operator() instanceof PhysicalOperator.Combining combining
@@ -164,14 +150,9 @@ operators = new OperatorFactory(referenceRows, taskIndex, taskCount, stages, mem
     }
 
     private void addGuardedNode(PhysicalNode node) {
-        OperatorGuard guard = createGuard(node);
+        OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), timer);
         stages.setGuard(guard);
         guard.runAction(() -> addNode(node, guard));
-    }
-
-    private OperatorGuard createGuard(PhysicalNode node) {
-        return new OperatorGuard(
-                queries.listQueryIds(node), timer);
     }
 
     private void addNode(PhysicalNode node, OperatorGuard guard) {
@@ -228,20 +209,22 @@ operators = new OperatorFactory(referenceRows, taskIndex, taskCount, stages, mem
         }
     }
 
-    private void addResult(PhysicalNode node, PhysicalOperator.Output result, NodeOutput input, QueryPath path, OperatorGuard guard) {
-pathsByQuery.put(result.query().id(), path);
-            profiler.addNode(node, input, () -> 0);
-            OutputBuffers buffers = new OutputBuffers(result.query().id(), 0, result.query().partitionCount(), outputs);
-            boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
-                    || result.columns().stream().anyMatch(input.getLineage()::canFail);
-            RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail);
-            SharedPrefixes.View shared = outputSharing.findView(input, result);
-            input.getScope()
-                    .addConsumer(guard.guardConsumer(
-                            new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
-}
+    private void addResult(
+            PhysicalNode node, PhysicalOperator.Output result, NodeOutput input, QueryPath path, OperatorGuard guard) {
+        pathsByQuery.put(result.query().id(), path);
+        profiler.addNode(node, input, () -> 0);
+        OutputBuffers buffers =
+                new OutputBuffers(result.query().id(), 0, result.query().partitionCount(), outputs);
+        boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
+                || result.columns().stream().anyMatch(input.getLineage()::canFail);
+        RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail);
+        SharedPrefixes.View shared = outputSharing.findView(input, result);
+        input.getScope()
+                .addConsumer(
+                        guard.guardConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+    }
 
-private void broadcastSplitKeys(
+    private void broadcastSplitKeys(
             PhysicalNode node, PhysicalOperator.Join join, StatefulNode operator, int stageIndex) {
         ExchangeOperator exchange = Objects.requireNonNull(
                         pathsByNodeId.get(node.inputIds().getLast()))
@@ -261,7 +244,8 @@ private void broadcastSplitKeys(
     private void addSplitPane(
             PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
         var builder = new SplitPaneBuilder(
-                stages, (part, rows, downstream) -> operators.createOperator(node.withOperator(part), rows, downstream));
+                stages,
+                (part, rows, downstream) -> operators.createOperator(node.withOperator(part), rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
         addOutput(node, output, builder::getRetainedBytes, path);
     }
@@ -289,12 +273,4 @@ private void broadcastSplitKeys(
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }
-
-
-
-
-
-
-
-
 }

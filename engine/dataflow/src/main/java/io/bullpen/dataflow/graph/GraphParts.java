@@ -1,14 +1,10 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.edge.RowCounter;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.dataflow.graph.output.OutputCollector;
+import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.stateless.LookupTable;
-import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.List;
 import java.util.Map;
 

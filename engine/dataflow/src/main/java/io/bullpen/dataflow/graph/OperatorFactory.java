@@ -1,29 +1,23 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.state.OperatorLinks;
 import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
-import io.bullpen.exchange.Router;
 import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
@@ -31,41 +25,44 @@ import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of one graph, with the channels and tables that they share and the state that they inherit. */
 final class OperatorFactory {
-private final Map<String, ReferenceRows> referenceRows;
-private final int taskIndex;
-private final int taskCount;
-private final StageList stages;
-private final GraphMemory memory;
-private final DownstreamQueries queries;
-private final OperatorTimer timer;
+    private final Map<String, ReferenceRows> referenceRows;
+    private final int taskIndex;
+    private final int taskCount;
+    private final StageList stages;
+    private final GraphMemory memory;
+    private final DownstreamQueries queries;
+    private final OperatorTimer timer;
     private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
     private final Map<Object, List<Integer>> queryIdsByChannel = new HashMap<>();
-private final GraphState state = GraphState.createEmpty();
+    private final GraphState state = GraphState.createEmpty();
 
-/** Is cleared after the build, because the operators refer to this factory. */
-private GraphState previous;
+    /** Is cleared after the build, because the operators refer to this factory. */
+    private GraphState previous;
 
-OperatorFactory(Map<String, ReferenceRows> referenceRows, int taskIndex, int taskCount, StageList stages, GraphMemory memory, DownstreamQueries queries, OperatorTimer timer, GraphState previous) {
-this.referenceRows = referenceRows;
-this.taskIndex = taskIndex;
-this.taskCount = taskCount;
-this.stages = stages;
-this.memory = memory;
-this.queries = queries;
-this.timer = timer;
-this.previous = previous;
-}
+    OperatorFactory(
+            Map<String, ReferenceRows> referenceRows,
+            int taskIndex,
+            int taskCount,
+            StageList stages,
+            GraphMemory memory,
+            DownstreamQueries queries,
+            OperatorTimer timer,
+            GraphState previous) {
+        this.referenceRows = referenceRows;
+        this.taskIndex = taskIndex;
+        this.taskCount = taskCount;
+        this.stages = stages;
+        this.memory = memory;
+        this.queries = queries;
+        this.timer = timer;
+        this.previous = previous;
+    }
 
     Operator createOperator(PhysicalNode node, NodeOutput input, ExpressionScope downstream) {
         ExpressionScope scope = input.getScope();
@@ -78,25 +75,25 @@ this.previous = previous;
                         shareKeyTable(input, pane.keys()),
                         scope,
                         downstream,
-                        stages.getStage(input.getStageIndex())::getStep, memory);
+                        stages.getStage(input.getStageIndex())::getStep,
+                        memory);
             case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(
-                        exchange,
-                        shareChannel(exchange, input, queries.listQueryIds(node)),
-                        downstream);
+                new ExchangeOperator(exchange, shareChannel(exchange, input, queries.listQueryIds(node)), downstream);
             case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
     }
 
-/** Moves or discards the state of the previous graph, once all columns are bound. */
-GraphState migrateState() {
-previous.statefulNodes().values().stream().filter(node -> !state.statefulNodes().containsKey(node.getId())).forEach(StatefulNode::discardState);
-state.statefulNodes().values().forEach(StatefulNode::migrateState);
-previous = GraphState.createEmpty();
-return state;
-}
+    /** Moves or discards the state of the previous graph, once all columns are bound. */
+    GraphState migrateState() {
+        previous.statefulNodes().values().stream()
+                .filter(node -> !state.statefulNodes().containsKey(node.getId()))
+                .forEach(StatefulNode::discardState);
+        state.statefulNodes().values().forEach(StatefulNode::migrateState);
+        previous = GraphState.createEmpty();
+        return state;
+    }
 
     private Operator createFilter(
             PhysicalNode node, PhysicalOperator.RowWise plan, NodeOutput input, ExpressionScope output) {
@@ -117,14 +114,14 @@ return state;
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
             case PhysicalOperator.LookupJoin join ->
-                FilterOperator.ofJoin(join, state.lookupTables().computeIfAbsent(join.table(), this::loadTable), scope, output);
+                FilterOperator.ofJoin(
+                        join, state.lookupTables().computeIfAbsent(join.table(), this::loadTable), scope, output);
         };
     }
 
     private Operator addStatefulNode(
             String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
-        StatefulNode predecessor =
-                previous.statefulNodes().get(nodeId);
+        StatefulNode predecessor = previous.statefulNodes().get(nodeId);
         StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
                 ? predecessor
                 : new StatefulNode(
@@ -164,8 +161,7 @@ return state;
         var id = new GraphState.StageKeys(
                 input.getStageIndex(),
                 keys.stream().map(NamedExpression::toReference).toList());
-        SharedKeyTable inherited =
-                previous.keyTables().get(id);
+        SharedKeyTable inherited = previous.keyTables().get(id);
         return state.keyTables().computeIfAbsent(id, _ -> inherited != null ? inherited : new SharedKeyTable(keys));
     }
 
@@ -175,5 +171,4 @@ return state;
         LookupTable loaded = previous.lookupTables().get(table);
         return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
     }
-
 }

@@ -1,11 +1,11 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StateFileReader;
 import io.bullpen.dataflow.graph.state.StateFileWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.graph.state.StoredState;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;

@@ -1,38 +1,10 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.exchange.ExchangeOperator;
-import io.bullpen.exchange.Router;
-import io.bullpen.exchange.RowChannel;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.BufferPool;
-import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupTable;
-import io.bullpen.runtime.stateless.RowNumberOperator;
-import io.bullpen.runtime.window.RankFilter;
-import io.bullpen.runtime.window.SharedKeyTable;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the nodes of a plan that must wait for the {@link BoundaryStages} of an OVER operator. */
 final class OverInputs {
@@ -42,17 +14,17 @@ final class OverInputs {
     /** The nodes whose rows, directly or through {@code overInputIds}, reach a node that feeds no OVER operator. */
     private final Set<String> otherInputIds = new HashSet<>();
 
-OverInputs(PhysicalPlan plan) {
-plan.nodes().reversed().forEach(this::collectOverInput);
-}
+    OverInputs(PhysicalPlan plan) {
+        plan.nodes().reversed().forEach(this::collectOverInput);
+    }
 
-boolean isOverInput(PhysicalNode node) {
-return overInputIds.contains(node.id());
-}
+    boolean isOverInput(PhysicalNode node) {
+        return overInputIds.contains(node.id());
+    }
 
-boolean isOtherInput(PhysicalNode node) {
-return otherInputIds.contains(node.id());
-}
+    boolean isOtherInput(PhysicalNode node) {
+        return otherInputIds.contains(node.id());
+    }
 
     boolean feedsOver(PhysicalNode node) {
         return switch (node.operator()) {
@@ -76,5 +48,4 @@ return otherInputIds.contains(node.id());
             otherInputIds.addAll(node.inputIds());
         }
     }
-
 }

@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.edge.Union;
+import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;

@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StoredState;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.Vector;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.PhysicalPlan;

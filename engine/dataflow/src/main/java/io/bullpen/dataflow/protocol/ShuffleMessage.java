@@ -1,8 +1,7 @@
 package io.bullpen.dataflow.protocol;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.util.List;
 
 /**

@@ -1,9 +1,8 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
-import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

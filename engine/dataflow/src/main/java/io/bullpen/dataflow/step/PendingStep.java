@@ -1,11 +1,10 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
-import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.ShuffleMessage;

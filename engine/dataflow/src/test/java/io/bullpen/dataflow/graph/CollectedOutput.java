@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteReader;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.reference.encoding.RowFormats;

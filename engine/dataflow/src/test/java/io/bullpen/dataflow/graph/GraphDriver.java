@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.DiskAccount;
 import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageList;

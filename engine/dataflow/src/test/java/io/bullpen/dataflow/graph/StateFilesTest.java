@@ -1,11 +1,11 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.StoredState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;

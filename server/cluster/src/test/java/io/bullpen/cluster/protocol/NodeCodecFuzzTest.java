@@ -1,10 +1,9 @@
 package io.bullpen.cluster.protocol;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -31,8 +30,7 @@ class NodeCodecFuzzTest {
                                 true,
                                 List.of(
                                         new ShuffleMessage(4, 3, rows, List.of()),
-                                        new ShuffleMessage(
-                                                4, 2, rows, List.of(new OutputChunk(7, 8, 1, rows)))))),
+                                        new ShuffleMessage(4, 2, rows, List.of(new OutputChunk(7, 8, 1, rows)))))),
                 new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),

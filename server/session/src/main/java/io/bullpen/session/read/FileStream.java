@@ -1,6 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteReader;
@@ -9,7 +8,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.source.PartitionWatermark;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.dataflow.source.RowChunk;

@@ -1,11 +1,11 @@
 package io.bullpen.session.read;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;

@@ -1,12 +1,11 @@
 package io.bullpen.session.read;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.EncodedRecords;
-import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.session.value.ResultCursor;
 import java.util.ArrayDeque;

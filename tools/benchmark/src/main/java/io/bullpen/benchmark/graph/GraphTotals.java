@@ -1,10 +1,10 @@
 package io.bullpen.benchmark.graph;
 
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Hashing;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,51 +1,28 @@
 package io.bullpen.dataflow.graph.output;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.exchange.ExchangeOperator;
-import io.bullpen.exchange.Router;
-import io.bullpen.exchange.RowChannel;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.BufferPool;
-import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupTable;
-import io.bullpen.runtime.stateless.RowNumberOperator;
-import io.bullpen.runtime.window.RankFilter;
-import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Knows the queries that depend on each node of a plan, and reports to them the rows that the node removes for an error. */
 public final class DownstreamQueries {
     private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
 
-public DownstreamQueries(PhysicalPlan plan, OutputCollector outputs) {
-plan.nodes().reversed().forEach(node -> collectErrorOutputs(node, outputs));
-}
+    public DownstreamQueries(PhysicalPlan plan, OutputCollector outputs) {
+        plan.nodes().reversed().forEach(node -> collectErrorOutputs(node, outputs));
+    }
 
-public List<Integer> listQueryIds(PhysicalNode node) {
-return getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList();
-}
+    public List<Integer> listQueryIds(PhysicalNode node) {
+        return getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList();
+    }
 
     public RowErrorListener bindErrorListener(
             PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail) {
@@ -62,7 +39,8 @@ return getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList()
         List<ErrorOutput> errorOutputs = getErrorOutputs(node.id());
         if (node.operator() instanceof PhysicalOperator.Output output) {
             StandingQuery query = output.query();
-            errorOutputs.add(new ErrorOutput(query, new OutputBuffers(query.id(), StandingQuery.ERROR_OUTPUT, 1, outputs)));
+            errorOutputs.add(
+                    new ErrorOutput(query, new OutputBuffers(query.id(), StandingQuery.ERROR_OUTPUT, 1, outputs)));
         }
         node.inputIds().forEach(inputId -> getErrorOutputs(inputId).addAll(errorOutputs));
     }
@@ -70,5 +48,4 @@ return getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList()
     private List<ErrorOutput> getErrorOutputs(String nodeId) {
         return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
     }
-
 }

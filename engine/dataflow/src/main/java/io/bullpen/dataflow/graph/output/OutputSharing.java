@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph.output;
 
-import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.expression.ColumnReference;

@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph.output;
 
+import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.edge.ColumnLineage;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.data.KeyGroups;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.expression.Expression;

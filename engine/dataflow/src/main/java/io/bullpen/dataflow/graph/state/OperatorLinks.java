@@ -1,7 +1,7 @@
 package io.bullpen.dataflow.graph.state;
 
-import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;

@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.graph.state;
 
-import java.util.function.Supplier;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.PaneAggregateOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
+import java.util.function.Supplier;
 
 /** A pane aggregate that emits its partial aggregates early, as at a cut, when the panes of its task are too large. */
 public final class PaneNode extends ManagedOperator<PaneAggregateOperator> {

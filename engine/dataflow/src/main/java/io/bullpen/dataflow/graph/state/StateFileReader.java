@@ -44,7 +44,7 @@ public final class StateFileReader {
             file.forEachPage(offset, length, Page::retain);
         }
 
-        public void release() {
+        void release() {
             file.forEachPage(offset, length, Page::release);
         }
     }

@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph.state;
 
-import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -218,7 +218,8 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
     }
 
     /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
-    public boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
+    public boolean tryReattach(
+            PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
         if (!newPlan.equals(operator) || !links.tryReattach(input, downstream)) {
             return false;
         }
