@@ -96,3 +96,9 @@ seeds pass with that change alone, and a directed test commits 194,463 rows inst
 Four further queries cover `EMA`, `CUMULATE` with `COUNT(DISTINCT)`, a frame over window results, and ranking. With them,
 4,201 seeds passed, and 1,509 with twice the faults, frequent ties and steps of at most 8 rows. The scenario
 still has no `'partitioned-by'` table, no Avro and only one stream.
+
+## Standbys, groups and several streams
+
+Standbys, query groups, automatic parallelism, joins, new windows and new failure handling landed in one day, each after a few hundred
+seeds. Earlier faults took up to 10,000 seeds to appear. The question for a cluster: which wrong outputs, losses and stalls remain in
+10,000 seeds, and after their fixes, in 100,000? One 8-core machine would need hours for that.
