@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedPoints from where dataflows of other groups rely on its side outputs
  * @param primary true for the dataflow that new queries of its group join, and false for a catch-up dataflow
  * @param archiveId for a side-output pass, the dataflow whose archive it reads; otherwise null
+ * @param archiveInputIndex for a side-output pass, the index of its stream in that dataflow
  * @param merges the catch-up dataflows whose queries this dataflow is taking over
  * @param generation null until the coordinator first assigns the dataflow to workers
  * @param error why the dataflow has stopped permanently, or null
@@ -51,6 +52,7 @@ public record DataflowEntry(
         @Stored(value = "archiveId", defaultJson = "null") @Nullable
         Integer archiveId,
 
+        @Stored(value = "archiveInputIndex", defaultJson = "0") int archiveInputIndex,
         @Stored("merges") List<Merge> merges,
         @Stored("generation") @Nullable Generation generation,
         @Stored("error") @Nullable String error)
@@ -68,6 +70,7 @@ public record DataflowEntry(
                 List.of(),
                 primary,
                 null,
+                0,
                 List.of(),
                 null,
                 null);
@@ -87,6 +90,7 @@ public record DataflowEntry(
                 List.of(),
                 false,
                 id,
+                getInput(stream).index(),
                 List.of(),
                 null,
                 null);
@@ -116,6 +120,11 @@ public record DataflowEntry(
 
     public int getArchiveId() {
         return Objects.requireNonNullElse(archiveId, id);
+    }
+
+    /** Returns the input whose partition IDs identify the records of {@code stream} in the archive that it reads. */
+    public DataflowInput getArchiveInput(String stream) {
+        return isSideOutputPass() ? new DataflowInput(archiveInputIndex, stream) : getInput(stream);
     }
 
     /** Returns true if it drops all rows, and reads only to commit the side outputs that another dataflow has released. */
@@ -237,6 +246,7 @@ public record DataflowEntry(
                 copy.sharedPoints,
                 primary,
                 archiveId,
+                archiveInputIndex,
                 copy.merges,
                 copy.generation,
                 copy.error);

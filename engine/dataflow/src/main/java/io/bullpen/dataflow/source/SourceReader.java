@@ -295,7 +295,7 @@ public final class SourceReader {
                     host.getLog(),
                     new ArchiveTopic(
                             host.getNamespace().getArchiveTopic(task.dataflow().getArchiveId())),
-                    input);
+                    task.dataflow().getArchiveInput(input.table()));
             scope.addCloseAction(reader::close);
         }
         return reader;

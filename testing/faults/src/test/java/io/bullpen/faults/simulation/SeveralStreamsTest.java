@@ -121,6 +121,22 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
+    void takesTheLateRecordsOfTheSecondStreamFromTheArchive() {
+        execute("CREATE QUERY bids AS SELECT bid FROM quotes");
+        runBothFeeds(3000);
+        simulator.runFor(10_000);
+        log.expireRecords("quotes");
+
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
+        appendQuote(2, "k0", 60_000);
+        simulator.runFor(5000);
+
+        assertThat(countRecords("bullpen.late.quotes")).isEqualTo(2);
+    }
+
+    @Test
     void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
         runBothFeeds(3000);
         execute("CREATE QUERY recent AS " + TOTALS);
