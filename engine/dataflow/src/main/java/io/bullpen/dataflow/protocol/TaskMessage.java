@@ -25,6 +25,7 @@ public sealed interface TaskMessage
      * @param stepBytes the larger of the bytes that the task sent and received in that step
      * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
      * @param committed the end of the last step whose output is committed
+     * @param standby true if a task has not taken over, so that {@code limit} can depend on a leader epoch that is not stored
      */
     record Progress(
             long announcedStep,
@@ -33,11 +34,12 @@ public sealed interface TaskMessage
             long creditedStep,
             long stepBytes,
             long firstRowNanos,
-            Position committed)
+            Position committed,
+            boolean standby)
             implements TaskMessage {
         /** Returns true if no more than a watermark has changed since {@code previous}. */
         public boolean differsOnlyInWatermark(Progress previous) {
-            return !backlogged && announcedStep == previous.announcedStep && creditedStep == previous.creditedStep;
+            return !backlogged && announcedStep == previous.announcedStep && creditedStep == previous.creditedStep && standby == previous.standby;
         }
 
         public Progress combine(Progress other) {
@@ -49,7 +51,8 @@ public sealed interface TaskMessage
                     Math.min(creditedStep, other.creditedStep),
                     Math.max(stepBytes, other.stepBytes),
                     Math.min(firstRowNanos, other.firstRowNanos),
-                    Position.min(committed, other.committed));
+                    Position.min(committed, other.committed),
+                    standby || other.standby);
         }
     }
 

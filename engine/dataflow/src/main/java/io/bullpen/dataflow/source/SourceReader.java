@@ -131,8 +131,13 @@ public final class SourceReader {
         truncationGuard = new TruncationGuard(stream.table().topic(), input, recovery);
         unconfirmedPositions = input.selectValues(recovery.readPositions());
         List<SourcePoint> points = input.selectPoints(recovery.checkpoint().replayPoints());
-        partitions.forEach(
-                partition -> partition.inheritReplayPoint(SourcePoint.selectPoint(points, partition.getIndex())));
+        for (SourcePartition partition : partitions) {
+            partition.inheritReplayPoint(SourcePoint.selectPoint(points, partition.getIndex()));
+            int epoch = partition.getReadPosition().leaderEpoch();
+            if (truncationGuard.admitEpoch(partition.getIndex(), epoch, Long.MIN_VALUE)) {
+                storeEpoch(partition, epoch);
+            }
+        }
     }
 
     RowBuffer getBuffer() {
@@ -364,9 +369,12 @@ public final class SourceReader {
         partition.finishFetch(start, consumer.getMaxTimeNanos(), consumed);
         sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {
-            int epoch = fetched.lastLeaderEpoch();
-            var _ = sink.requireReadPositions()
-                    .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), epoch));
+            storeEpoch(partition, fetched.lastLeaderEpoch());
         }
+    }
+
+    private void storeEpoch(SourcePartition partition, int leaderEpoch) {
+        var _ = sink.requireReadPositions()
+                .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), leaderEpoch));
     }
 }

@@ -69,7 +69,7 @@ public final class SourceReaders {
                 .toList();
     }
 
-    /** Checks the source against what the generation before a takeover has read. */
+    /** Checks the source against what the generation before a takeover has read. The sink must have taken over. */
     public void inheritPositions(Generation.Recovery recovery) {
         readers.forEach(reader -> reader.inheritPositions(recovery));
     }

@@ -57,8 +57,16 @@ final class TruncationGuard {
                     "%s was truncated at offset %d, and committed results depend on the removed records"
                             .formatted(new LogPartition(topic, partition), start.offset()));
         }
-        lastEpochsByPartition.put(partition, fetched.lastLeaderEpoch());
-        heldWatermarksByPartition.putIfAbsent(partition, start.watermarkNanos());
+        return admitEpoch(partition, fetched.lastLeaderEpoch(), start.watermarkNanos());
+    }
+
+    /** Returns true if {@code leaderEpoch} is new. Steps then stay below {@code watermarkNanos} until it is stored. */
+    boolean admitEpoch(int partition, int leaderEpoch, long watermarkNanos) {
+        if (leaderEpoch <= lastEpochsByPartition.getOrDefault(partition, ReadPosition.UNKNOWN_EPOCH)) {
+            return false;
+        }
+        lastEpochsByPartition.put(partition, leaderEpoch);
+        heldWatermarksByPartition.putIfAbsent(partition, watermarkNanos);
         return true;
     }
 

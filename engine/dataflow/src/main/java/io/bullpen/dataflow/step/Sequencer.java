@@ -185,6 +185,7 @@ public final class Sequencer {
         if (catalog.version() <= heldVersion
                 || (followedEnds != null && followedEnds.higher(lastEnd) == null)
                 || progress == null
+                || (followedEnds == null && progress.standby())
                 || progress.announcedStep() < lastStep
                 || progress.creditedStep() + STEP_CREDITS <= lastStep) {
             return;

@@ -250,8 +250,8 @@ final class RunningTask {
 
     private void takeOver(StandbySink held, Generation.Recovery recovery) {
         store.discardQueryStates(recovery.checkpoint().position());
-        readers.inheritPositions(recovery);
         held.takeOver(recovery);
+        readers.inheritPositions(recovery);
         if (sequencer != null) {
             sequencer.takeOver(recovery);
         }
@@ -293,7 +293,8 @@ final class RunningTask {
                 creditedStep,
                 (long) (runner.getFinishedStepBytes() / pages.getReservation().getAvailableFraction()),
                 readers.findFirstTimeNanos(),
-                getCommittedPosition());
+                getCommittedPosition(),
+                standbySink != null && standbySink.isHolding());
         reporter.onProgress(task.id().index(), progress);
         readers.tryFetch();
     }

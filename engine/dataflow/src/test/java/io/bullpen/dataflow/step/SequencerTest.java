@@ -95,7 +95,7 @@ class SequencerTest {
         startSequencer();
         reportLimit(10);
         sequencer.onProgress(
-                new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING));
+                new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING, false));
         simulator.runFor(1000);
 
         assertStepEnds(10);
@@ -106,12 +106,12 @@ class SequencerTest {
         startSequencer();
         for (int limit = 1; limit <= 5; limit++) {
             sequencer.onProgress(new TaskMessage.Progress(
-                    steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING));
+                    steps.size(), Position.atTime(limit), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING, false));
         }
         assertStepEnds(1, 2, 3);
 
         sequencer.onProgress(
-                new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE, Position.BEGINNING));
+                new TaskMessage.Progress(3, Position.atTime(6), true, 1, 0, Long.MAX_VALUE, Position.BEGINNING, false));
         assertStepEnds(1, 2, 3, 6);
     }
 
@@ -296,12 +296,12 @@ class SequencerTest {
                 steps.size(),
                 0,
                 Long.MAX_VALUE,
-                Position.BEGINNING));
+                Position.BEGINNING, false));
     }
 
     private void reportBacklog(Position limit) {
         sequencer.onProgress(new TaskMessage.Progress(
-                steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE, Position.BEGINNING));
+                steps.size(), limit, true, steps.size(), 0, Long.MAX_VALUE, Position.BEGINNING, false));
     }
 
     private void assertStepEnds(long... expectedNanos) {

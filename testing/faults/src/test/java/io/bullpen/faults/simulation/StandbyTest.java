@@ -11,6 +11,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import io.bullpen.catalog.Namespace;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** The active copy starts on "worker", and the standby on "spare". */
@@ -153,6 +156,27 @@ class StandbyTest extends ClusterFixture {
                 .findLatestCheckpoint(getProgress("totals").progress().dataflow());
         assertThat(next.timeNanos()).isGreaterThan(inherited.position().timeNanos());
         assertThat(inherited.replayPoints()).allMatch(point -> point.offset() <= next.getOffset(point.partition()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void storesANewLeaderEpochBeforeUsingItsRecordsAfterATakeover(int slowTask) {
+        String slowWriter = Namespace.DEFAULT.getOutputWriterId(
+                getProgress("totals").entry().dataflowId(), getGeneration().lastNumber(), slowTask);
+        cluster.getProcess("spare").delayCommits(slowWriter, 60_000);
+        cluster.getProcess("worker").delayRequests("events", 60_000);
+        runFeed(100);
+        log.electLeaders("events");
+        runFeed(500);
+        cluster.getProcess("worker").kill();
+        runFeed(1500);
+
+        cluster.getProcess("spare").kill();
+        cluster.startWorker("third", 2);
+        runFeed(8000);
+
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
     }
 
     @Test
