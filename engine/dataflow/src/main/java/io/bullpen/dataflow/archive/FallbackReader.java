@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads one source topic, and takes the offsets that retention has removed from a dataflow's archive. */
@@ -43,6 +44,28 @@ public final class FallbackReader implements LogReader {
                 .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
                         ? listAndFetch(requests, failure)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Fails if the source was truncated below one of {@code positions}. It omits those that retention has removed, for
+     * which neither the source nor the archive needs to have a record.
+     */
+    public CompletableFuture<Void> confirmPositions(List<PartitionFetch> positions) {
+        if (positions.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<Void> attempt = CompletableFuture.allOf(reader.fetch(positions, 0));
+        return attempt.exceptionallyCompose(failure -> {
+            if (!LogException.isDataMissing(failure)) {
+                return attempt;
+            }
+            return log.listOffsets(positions.getFirst().partition().topic()).thenCompose(source -> {
+                List<PartitionFetch> retained = positions.stream()
+                        .filter(Predicate.not(new Listing(source, List.of())::isRemoved))
+                        .toList();
+                return retained.equals(positions) ? attempt : confirmPositions(retained);
+            });
+        });
     }
 
     @Override

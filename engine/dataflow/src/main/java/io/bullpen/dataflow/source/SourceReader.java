@@ -19,7 +19,6 @@ import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
@@ -67,7 +66,7 @@ public final class SourceReader {
     private final RecordConsumer consumer;
     private final QuotaBackoff catchUpBackoff;
     private final SharedDecoding sharedDecoding;
-    private @Nullable LogReader reader;
+    private @Nullable FallbackReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -290,11 +289,11 @@ public final class SourceReader {
                 .map(partition -> createFetch(
                         partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
                 .toList();
-        scope.whenDone(getReader().fetch(requests, 0), _ -> resumeFetching(), this::onFetchFailure);
+        scope.whenDone(getReader().confirmPositions(requests), _ -> resumeFetching(), this::onFetchFailure);
     }
 
     /** A task without partitions opens no reader. */
-    private LogReader getReader() {
+    private FallbackReader getReader() {
         if (reader == null) {
             reader = new FallbackReader(
                     host.getLog(),

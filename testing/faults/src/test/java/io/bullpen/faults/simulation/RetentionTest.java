@@ -6,6 +6,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.bullpen.dataflow.archive.FallbackReader;
+import io.bullpen.dataflow.archive.ArchiveTopic;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.LogPartition;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest extends ClusterFixture {
@@ -21,6 +29,18 @@ class RetentionTest extends ClusterFixture {
     void runUntilCheckpointed() {
         startCluster("off");
         runFeed(5000);
+    }
+
+    @Test
+    void confirmsOnlyTheReadPositionsThatRetentionHasKept() {
+        expireEvents(10);
+        var reader = new FallbackReader(client, new ArchiveTopic(ARCHIVE_TOPIC), new DataflowInput(0, "events"));
+        PartitionFetch expired = new PartitionFetch(new LogPartition("events", 0), null, 5, 1);
+        PartitionFetch truncated = new PartitionFetch(new LogPartition("events", 1), null, 1000, 1);
+
+        assertThatNoException().isThrownBy(() -> simulator.awaitResult(reader.confirmPositions(List.of(expired))));
+        assertThatThrownBy(() -> simulator.awaitResult(reader.confirmPositions(List.of(expired, truncated))))
+                .hasMessageContaining("events-1");
     }
 
     @ParameterizedTest
