@@ -186,6 +186,13 @@ public record DataflowEntry(
         return ownsAll ? OffsetSet.startingAt(0) : OffsetSet.EMPTY;
     }
 
+    /** Returns true if the record at {@code source}, which has a partition ID, is among its {@link #getOwnedOffsets}. */
+    public boolean ownsRecord(SourcePoint source) {
+        return listInputs().stream()
+                .anyMatch(input -> input.selectPoints(List.of(source)).stream()
+                        .anyMatch(point -> getOwnedOffsets(input.table(), point.partition()).contains(point.offset())));
+    }
+
     public boolean ownsFutureOffsets(String stream) {
         return getOwnedOffsets(stream, 0).isUnbounded();
     }

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +76,16 @@ public final class StandbySink implements TaskSink {
         }
     }
 
-    /** Commits the held output that {@code recovery} does not cover. */
-    public void takeOver(Generation.Recovery recovery) {
+    /**
+     * Commits the held output that {@code recovery} does not cover.
+     *
+     * @param isReleased tells whether the side output of a record has moved to another dataflow since it was read
+     */
+    public void takeOver(Generation.Recovery recovery, Predicate<SourcePoint> isReleased) {
         inherited = recovery;
         // A cut may now fall into steps that had no rows in the fenced generation.
         committed = getCommittedPosition();
+        sideOutputs.removeIf(output -> isReleased.test(output.source()));
         sideOutputs.forEach(output -> addSideOutput(output.source(), output.record()));
         sideOutputs.clear();
         while (!steps.isEmpty()) {

@@ -141,8 +141,7 @@ final class RunningTask {
         sink.onCatalog(catalog);
         TaskId id = task.id();
         if (standbySink != null && standbySink.isHolding() && catalog.isActive(id.dataflowId(), id.generation())) {
-            DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
-            takeOver(standbySink, Objects.requireNonNull(dataflow.generation()).recovery());
+            takeOver(standbySink, Objects.requireNonNull(catalog.dataflows().get(id.dataflowId())));
         }
         runner.onCatalog(catalog);
         readers.onCatalog(catalog);
@@ -248,9 +247,10 @@ final class RunningTask {
         }
     }
 
-    private void takeOver(StandbySink held, Generation.Recovery recovery) {
+    private void takeOver(StandbySink held, DataflowEntry dataflow) {
+        Generation.Recovery recovery = Objects.requireNonNull(dataflow.generation()).recovery();
         store.discardQueryStates(recovery.checkpoint().position());
-        held.takeOver(recovery);
+        held.takeOver(recovery, source -> !dataflow.ownsRecord(source));
         readers.inheritPositions(recovery);
         if (sequencer != null) {
             sequencer.takeOver(recovery);

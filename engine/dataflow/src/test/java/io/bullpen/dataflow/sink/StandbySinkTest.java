@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each chunk has one row, and its text names its output and the end of its step. */
 class StandbySinkTest implements TaskSink {
+    private static final long RELEASED_OFFSET = 100;
+
     private static final int QUERY_ID = 1;
     private static final int MAX_HELD_BYTES = 20;
 
@@ -118,6 +120,16 @@ class StandbySinkTest implements TaskSink {
     }
 
     @Test
+    void writesNoSideOutputThatItsDataflowHasReleased() {
+        addLateRecord(RELEASED_OFFSET - 1, /* watermarkNanos= */ 10);
+        addLateRecord(RELEASED_OFFSET, /* watermarkNanos= */ 10);
+
+        takeOver(/* checkpointNanos= */ 0, 0, 0);
+
+        assertThat(written).containsExactly("late 99");
+    }
+
+    @Test
     void measuresItsLagFromTheLastCommittedPositionThatItHadReached() {
         sink.onCommitted(Position.atTime(10));
         assertThat(sink.sampleStatus().lagMillis()).isEqualTo(Long.MAX_VALUE);
@@ -183,6 +195,6 @@ class StandbySinkTest implements TaskSink {
         var outputs = new OutputPositions(
                 List.of(Position.atTime(firstNanos), Position.atTime(secondNanos)), Map.of(QUERY_ID, List.of(0, 0, 1)));
         Checkpoint checkpoint = Checkpoint.createInitial(Position.atTime(checkpointNanos), List.of());
-        sink.takeOver(new Generation.Recovery(2, checkpoint, outputs, Map.of(0, 5L), Map.of(), RowCounts.ZERO));
+        sink.takeOver(new Generation.Recovery(2, checkpoint, outputs, Map.of(0, 5L), Map.of(), RowCounts.ZERO), source -> source.offset() == RELEASED_OFFSET);
     }
 }

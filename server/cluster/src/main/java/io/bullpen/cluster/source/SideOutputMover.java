@@ -106,7 +106,8 @@ public final class SideOutputMover {
             LOGGER.info("Dataflow {} is behind in {}, and releases its side outputs", ownerId, table);
             List<SourcePoint> readPoints = toPoints(replies.stream()
                     .filter(reply -> reply.catalogVersion() == catalog.version()
-                            && reply.task().dataflowId() == ownerId)
+                            && reply.task().dataflowId() == ownerId
+                            && catalog.isActive(ownerId, reply.task().generation()))
                     .flatMap(reply -> reply.partitions().stream())
                     .filter(read -> read.table().equals(table)));
             return CompletableFuture.completedFuture(
