@@ -126,6 +126,11 @@ public record StreamEntry(
         return copyWith(copy -> copy.advances = all);
     }
 
+    /** Returns false if a later mark at or below {@code startOffsets} has superseded {@code mark}. */
+    public boolean needsMark(ReplayMark mark, List<Long> startOffsets) {
+        return mark.timeNanos() >= StreamHistory.findOldestNeededNanos(marks, startOffsets);
+    }
+
     /** Adds {@code mark}. Of the marks and advances below {@code startOffsets}, only the latest still matter. */
     StreamEntry withMark(ReplayMark mark, List<Long> startOffsets) {
         List<ReplayMark> newMarks = Stream.concat(

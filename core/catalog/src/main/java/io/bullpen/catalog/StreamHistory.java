@@ -53,13 +53,18 @@ final class StreamHistory {
         });
     }
 
-    /** Removes the marks before the latest that lies at or below {@code startOffsets}, and one more if there are too many. */
-    static List<ReplayMark> pruneMarks(List<ReplayMark> marks, List<Long> startOffsets) {
-        long oldestNanos = marks.stream()
+    /** Returns the time of the latest mark that lies at or below {@code startOffsets}. No replay needs an earlier one. */
+    static long findOldestNeededNanos(List<ReplayMark> marks, List<Long> startOffsets) {
+        return marks.stream()
                 .filter(mark ->
                         mark.points().stream().allMatch(point -> point.offset() <= startOffsets.get(point.partition())))
                 .mapToLong(ReplayMark::timeNanos)
                 .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Removes the marks before {@link #findOldestNeededNanos}, and one more if there are too many. */
+    static List<ReplayMark> pruneMarks(List<ReplayMark> marks, List<Long> startOffsets) {
+        long oldestNanos = findOldestNeededNanos(marks, startOffsets);
         List<ReplayMark> retained = new ArrayList<>(marks);
         retained.removeIf(mark -> mark.timeNanos() < oldestNanos);
         if (retained.size() >= MAX_MARK_COUNT) {

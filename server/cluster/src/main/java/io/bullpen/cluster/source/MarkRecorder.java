@@ -13,7 +13,6 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -27,28 +26,41 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
             Catalog catalog = control.getCatalog();
             return Futures.collectAll(catalog.dataflows().values().stream()
                     .flatMap(dataflow -> catalog.listStreams(dataflow).stream()
-                            .flatMap(stream -> recordDueMark(stream, dataflow).stream()))
+                            .map(stream -> recordDueMark(stream, dataflow)))
                     .toList());
         });
     }
 
-    private Optional<CompletableFuture<Catalog>> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {
-        return control.getStatus().listMarks(dataflow, stream.table().name()).stream()
+    private CompletableFuture<Catalog> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {
+        StreamTable table = stream.table();
+        List<ReplayMark> candidates = control.getStatus().listMarks(dataflow, table.name()).stream()
                 .filter(mark -> stream.marks().stream()
                         .noneMatch(recorded -> computeInterval(recorded) == computeInterval(mark)))
-                .findFirst()
-                .map(mark -> recordMark(stream.table(), mark));
+                .toList();
+        if (candidates.isEmpty()) {
+            return CompletableFuture.completedFuture(control.getCatalog());
+        }
+        return log.listOffsets(table.topic())
+                .thenComposeAsync(
+                        offsets -> listChanges(control.getCatalog(), table, candidates, offsets).isEmpty()
+                                ? CompletableFuture.completedFuture(control.getCatalog())
+                                : control.recordChanges(catalog -> listChanges(catalog, table, candidates, offsets)),
+                        term);
     }
 
-    private CompletableFuture<Catalog> recordMark(StreamTable table, ReplayMark mark) {
-        return log.listOffsets(table.topic())
-                .thenCompose(offsets -> control.recordChanges(catalog -> catalog.dataflows()
-                                        .containsKey(mark.dataflowId())
-                                && offsets.size()
-                                        >= catalog.getStream(table.name()).partitionCount()
-                        ? List.of(new CatalogChange.AddMark(
-                                table.name(), mark, listFirstReadableOffsets(catalog, table, offsets)))
-                        : List.of()));
+    /** Adds the first of {@code candidates} that the next mark would not remove again. */
+    private List<CatalogChange> listChanges(
+            Catalog catalog, StreamTable table, List<ReplayMark> candidates, List<OffsetRange> retained) {
+        if (!catalog.dataflows().containsKey(candidates.getFirst().dataflowId())
+                || retained.size() < catalog.getStream(table.name()).partitionCount()) {
+            return List.of();
+        }
+        List<Long> startOffsets = listFirstReadableOffsets(catalog, table, retained);
+        return candidates.stream()
+                .filter(mark -> catalog.getStream(table.name()).needsMark(mark, startOffsets))
+                .limit(1)
+                .<CatalogChange>map(mark -> new CatalogChange.AddMark(table.name(), mark, startOffsets))
+                .toList();
     }
 
     /** A replay can begin below the {@code retained} offsets, with the records in its dataflow's archive. */

@@ -137,6 +137,20 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
+    void recordsNoMarkAgainThatALaterOneHasSuperseded() {
+        execute("CREATE QUERY totals WITH ('start' = '2027-01-07 23:00:00') AS " + TOTALS);
+        runBothFeeds(15_000);
+        simulator.runFor(10_000);
+        log.expireRecords("events");
+        simulator.runFor(10_000);
+        long expectedVersion = getCatalog().version();
+
+        simulator.runFor(20_000);
+
+        assertThat(getCatalog().version()).isEqualTo(expectedVersion);
+    }
+
+    @Test
     void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
         runBothFeeds(3000);
         execute("CREATE QUERY recent AS " + TOTALS);
