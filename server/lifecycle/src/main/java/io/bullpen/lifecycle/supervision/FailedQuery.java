@@ -86,10 +86,14 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
                 topic, reason, findCutNanos(catalog, first), lastVersionId, topicDeleted, positions, first.endNanos());
     }
 
-    /** A writer's position is that of its task, and so can lie outside the interval in which a version has the output. */
+    /**
+     * A writer's position is that of its task, and so can lie outside the interval in which a version has the output. The
+     * position of an earlier failure covers no rows unless it is above that failure's start.
+     */
     private Position findCommittedPosition(Catalog catalog, List<QueryEntry> unfinished, int output) {
         Position committed = catalog.findFailure(topic)
                 .filter(earlier -> !catalog.isCompletedBefore(earlier, unfinished.getFirst()))
+                .filter(earlier -> earlier.getPosition(output).isAbove(Position.atTime(earlier.startNanos())))
                 .map(earlier -> earlier.getPosition(output))
                 .orElse(Position.BEGINNING);
         for (QueryEntry entry : unfinished) {

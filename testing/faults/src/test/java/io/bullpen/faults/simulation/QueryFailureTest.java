@@ -139,10 +139,7 @@ class QueryFailureTest extends ClusterFixture {
     @ValueSource(booleans = {false, true})
     void givesAllRowsOfAnOpenWindowToASuccessorWithoutWindows(boolean successorFails) {
         String topic = "bullpen.results.minutes";
-        execute("""
-                CREATE QUERY minutes WITH ('start' = 'earliest') AS SELECT name, COUNT(*) AS total
-                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE))
-                GROUP BY name, window_start, window_end""");
+        createMinutes();
         log.setWritable(topic, false);
         while (getCatalog().failures().isEmpty()) {
             runFeed(5000);
@@ -159,6 +156,29 @@ class QueryFailureTest extends ClusterFixture {
             executeAfterCompletion("ALTER QUERY minutes RESUME");
         }
         runFeed(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords(topic)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void skipsNoRowOfAnOpenWindowAfterTwoFailuresWithoutOutput() {
+        String topic = "bullpen.results.minutes";
+        execute("ALTER TABLE events SET ('parallelism' = '1')");
+        createMinutes();
+        runFeed(15_000);
+        // The last checkpoint is at the last step, and the next step ends the window.
+        simulator.runFor(40_000);
+        log.setWritable(topic, false);
+        assertFailsAlone("minutes", "denies writes");
+        QueryFailure failure = getCatalog().failures().getFirst();
+        assertThat(failure.computeEndNanos()).isEqualTo(failure.startNanos());
+
+        executeAfterCompletion("CREATE OR REPLACE QUERY minutes AS " + TOTALS);
+        assertFailsAlone("minutes", "denies writes");
+        log.setWritable(topic, true);
+        executeAfterCompletion("ALTER QUERY minutes RESUME");
+        runFeed(5000);
 
         assertOutputEqualsReference();
         assertThat(countRecords(topic)).isEqualTo(countRecords("bullpen.results.totals"));
@@ -338,6 +358,13 @@ class QueryFailureTest extends ClusterFixture {
         simulator.runFor(3000);
         return OutputVerifier.verifyRecords(
                 new SimulatedStore(log), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
+    }
+
+    private void createMinutes() {
+        execute("""
+            CREATE QUERY minutes WITH ('start' = 'earliest') AS SELECT name, COUNT(*) AS total
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE))
+            GROUP BY name, window_start, window_end""");
     }
 
     private void createSums(String name) {
