@@ -52,7 +52,9 @@ public record DataflowEntry(
         @Stored(value = "archiveId", defaultJson = "null") @Nullable
         Integer archiveId,
 
-        @Stored(value = "archiveInputIndex", defaultJson = "0") int archiveInputIndex,
+        @Stored(value = "archiveInputIndex", defaultJson = "0")
+        int archiveInputIndex,
+
         @Stored("merges") List<Merge> merges,
         @Stored("generation") @Nullable Generation generation,
         @Stored("error") @Nullable String error)
@@ -190,7 +192,8 @@ public record DataflowEntry(
     public boolean ownsRecord(SourcePoint source) {
         return listInputs().stream()
                 .anyMatch(input -> input.selectPoints(List.of(source)).stream()
-                        .anyMatch(point -> getOwnedOffsets(input.table(), point.partition()).contains(point.offset())));
+                        .anyMatch(point -> getOwnedOffsets(input.table(), point.partition())
+                                .contains(point.offset())));
     }
 
     public boolean ownsFutureOffsets(String stream) {

@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Reads one source topic, and takes the offsets that retention has removed from a dataflow's archive. */
 public final class FallbackReader implements LogReader {

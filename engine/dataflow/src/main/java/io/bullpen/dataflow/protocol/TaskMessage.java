@@ -39,7 +39,10 @@ public sealed interface TaskMessage
             implements TaskMessage {
         /** Returns true if no more than a watermark has changed since {@code previous}. */
         public boolean differsOnlyInWatermark(Progress previous) {
-            return !backlogged && announcedStep == previous.announcedStep && creditedStep == previous.creditedStep && standby == previous.standby;
+            return !backlogged
+                    && announcedStep == previous.announcedStep
+                    && creditedStep == previous.creditedStep
+                    && standby == previous.standby;
         }
 
         public Progress combine(Progress other) {

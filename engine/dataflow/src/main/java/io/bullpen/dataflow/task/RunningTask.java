@@ -248,7 +248,8 @@ final class RunningTask {
     }
 
     private void takeOver(StandbySink held, DataflowEntry dataflow) {
-        Generation.Recovery recovery = Objects.requireNonNull(dataflow.generation()).recovery();
+        Generation.Recovery recovery =
+                Objects.requireNonNull(dataflow.generation()).recovery();
         store.discardQueryStates(recovery.checkpoint().position());
         held.takeOver(recovery, source -> !dataflow.ownsRecord(source));
         readers.inheritPositions(recovery);

@@ -195,6 +195,8 @@ class StandbySinkTest implements TaskSink {
         var outputs = new OutputPositions(
                 List.of(Position.atTime(firstNanos), Position.atTime(secondNanos)), Map.of(QUERY_ID, List.of(0, 0, 1)));
         Checkpoint checkpoint = Checkpoint.createInitial(Position.atTime(checkpointNanos), List.of());
-        sink.takeOver(new Generation.Recovery(2, checkpoint, outputs, Map.of(0, 5L), Map.of(), RowCounts.ZERO), source -> source.offset() == RELEASED_OFFSET);
+        sink.takeOver(
+                new Generation.Recovery(2, checkpoint, outputs, Map.of(0, 5L), Map.of(), RowCounts.ZERO),
+                source -> source.offset() == RELEASED_OFFSET);
     }
 }

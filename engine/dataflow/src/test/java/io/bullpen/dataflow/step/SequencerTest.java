@@ -94,8 +94,8 @@ class SequencerTest {
     void ignoresALimitThatPrecedesTheLastAnnouncement() {
         startSequencer();
         reportLimit(10);
-        sequencer.onProgress(
-                new TaskMessage.Progress(0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING, false));
+        sequencer.onProgress(new TaskMessage.Progress(
+                0, Position.atTime(20), true, 0, 0, Long.MAX_VALUE, Position.BEGINNING, false));
         simulator.runFor(1000);
 
         assertStepEnds(10);
@@ -296,7 +296,8 @@ class SequencerTest {
                 steps.size(),
                 0,
                 Long.MAX_VALUE,
-                Position.BEGINNING, false));
+                Position.BEGINNING,
+                false));
     }
 
     private void reportBacklog(Position limit) {

@@ -25,8 +25,8 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             Catalog catalog = control.getCatalog();
             return Futures.collectAll(catalog.dataflows().values().stream()
-                    .flatMap(dataflow -> catalog.listStreams(dataflow).stream()
-                            .map(stream -> recordDueMark(stream, dataflow)))
+                    .flatMap(dataflow ->
+                            catalog.listStreams(dataflow).stream().map(stream -> recordDueMark(stream, dataflow)))
                     .toList());
         });
     }
@@ -42,7 +42,8 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
         }
         return log.listOffsets(table.topic())
                 .thenComposeAsync(
-                        offsets -> listChanges(control.getCatalog(), table, candidates, offsets).isEmpty()
+                        offsets -> listChanges(control.getCatalog(), table, candidates, offsets)
+                                        .isEmpty()
                                 ? CompletableFuture.completedFuture(control.getCatalog())
                                 : control.recordChanges(catalog -> listChanges(catalog, table, candidates, offsets)),
                         term);

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -58,6 +59,11 @@ public final class Scenario {
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
+
+    /** The watermark advances at the time when the records expired, which the catalog forgets too. */
+    private final List<CatalogChange> expiredAdvances = new ArrayList<>();
+
+    private boolean hasSlowMarkers;
 
     /**
      * What successful runs did. Equal seeds give equal summaries.
@@ -160,7 +166,7 @@ public final class Scenario {
         if (random.nextInt(4) == 0) {
             expireWaitingRecords();
         }
-        advanceFinalWatermark();
+        awaitSuccess(() -> client.advanceWatermark(60_000));
         VerificationReport report = awaitCompleteOutput();
         standbyFaults.checkStandbys();
         Catalog catalog = client.checkAcknowledgedStatements(this::readCatalog);
@@ -182,16 +188,22 @@ public final class Scenario {
 
     /** Stops one partition or the whole feed until retention has removed every source record, then injects faults. */
     private void expireWaitingRecords() {
-        if (beginsWithStall) {
-            // A query can still be catching up on that backlog, which is archived only if the retention is known.
-            feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
-        }
         if (random.nextBoolean()) {
             drawFeed().pausePartition(DURATION_MILLIS);
             drawFeed().scheduleRecords(100, DURATION_MILLIS);
         }
         runFaults(random.nextInt(3));
+        if (beginsWithStall || hasSlowMarkers) {
+            // A query can still be catching up on a backlog, which is archived only if the retention is known.
+            feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
+        }
+        // The leader executes statements in order, so no query starts after this one has succeeded.
+        awaitSuccess(() -> cluster.executeStatement("CREATE OR REPLACE FUNCTION unused(x BIGINT) RETURN x"));
         simulator.runFor(RETENTION_MILLIS);
+        readCatalog()
+                .streams()
+                .forEach((table, stream) ->
+                        expiredAdvances.add(new CatalogChange.AdvanceWatermarks(table, stream.advances())));
         for (SimulatedFeed feed : feeds) {
             cluster.getLog().expireRecords(feed.getTopic());
             feed.scheduleRecords(50, DURATION_MILLIS);
@@ -256,7 +268,10 @@ public final class Scenario {
                         durationMillis);
             }
             case 8 -> log.setFailureProbability(0.02);
-            case 9 -> log.setMaxMarkerDelayMillis(3000);
+            case 9 -> {
+                hasSlowMarkers = true;
+                log.setMaxMarkerDelayMillis(3000);
+            }
             case 10 -> drawFeed().pausePartition(durationMillis);
             case 11 -> drawFeed().addPartition();
             case 12 -> {
@@ -304,10 +319,10 @@ public final class Scenario {
         }
     }
 
-    private void advanceFinalWatermark() {
+    private void awaitSuccess(Supplier<CompletableFuture<?>> request) {
         long deadlineMillis = simulator.getElapsedMillis() + RECOVERY_TIMEOUT_MILLIS;
         while (simulator.getElapsedMillis() < deadlineMillis) {
-            CompletableFuture<?> statement = client.advanceWatermark(60_000);
+            CompletableFuture<?> statement = request.get();
             if (simulator.runUntil(statement::isDone, RECOVERY_TIMEOUT_MILLIS)
                     && !statement.isCompletedExceptionally()) {
                 return;
@@ -322,7 +337,7 @@ public final class Scenario {
             // A worker that was still draining when the faults ended exits later.
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
-            Catalog catalog = restoreExpiredBounds(readCatalog());
+            Catalog catalog = restoreExpiredHistory(readCatalog());
             VerificationReport report = OutputVerifier.verifyRecords(
                     new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
                     topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
@@ -338,9 +353,9 @@ public final class Scenario {
         }
     }
 
-    private Catalog restoreExpiredBounds(Catalog catalog) {
+    private Catalog restoreExpiredHistory(Catalog catalog) {
         inspectCatalog(catalog);
-        List<CatalogChange> changes = new ArrayList<>();
+        List<CatalogChange> changes = new ArrayList<>(expiredAdvances);
         boundsByTable.forEach((table, bounds) -> {
             List<OffsetRange> retained = cluster.getLog().listOffsets(table);
             // An extended bound replaces the earlier one with its first offset.

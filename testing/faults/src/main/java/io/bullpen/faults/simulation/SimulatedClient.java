@@ -1,7 +1,10 @@
 package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.adaptation.PlanAdapter;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
@@ -104,8 +107,8 @@ final class SimulatedClient {
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
 
-    /** The versions of dropped queries whose topics remain, with the ends that their drops recorded. */
-    private final List<QueryEntry> droppedVersions = new ArrayList<>();
+    /** The dropped queries whose topics remain. */
+    private final Map<String, Drop> dropsByName = new TreeMap<>();
 
     private boolean stopped;
     private int queryCount;
@@ -114,6 +117,23 @@ final class SimulatedClient {
 
     /** The options of the last {@code ALTER TABLE ... SET}. It is empty unless that statement was acknowledged. */
     private Map<String, String> expectedOptions = Map.of();
+
+    /** The {@code versions} of a query, with the ends that its drop recorded in {@code catalog}. */
+    private record Drop(Catalog catalog, List<QueryEntry> versions) {
+        /** Returns true if a later partition accepts rows below the query's end, which the reference would pass to it. */
+        boolean hasNewInputIn(Catalog latest) {
+            return versions.stream()
+                    .anyMatch(entry -> entry.query().plan().getStreams().stream()
+                            .anyMatch(
+                                    table -> findLowestStartNanos(latest.getStream(table.name())) < entry.endNanos()));
+        }
+
+        private long findLowestStartNanos(StreamEntry latest) {
+            return IntStream.range(catalog.getStream(latest.table().name()).partitionCount(), latest.partitionCount())
+                    .mapToLong(partition -> latest.computeWatermark(new SourcePoint(partition, 0, Long.MIN_VALUE)))
+                    .reduce(Long.MAX_VALUE, Math::min);
+        }
+    }
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams) {
         this.simulator = simulator;
@@ -163,7 +183,7 @@ final class SimulatedClient {
         } else if (choice == 5 && !droppedQueries.isEmpty()) {
             String name = droppedQueries.iterator().next();
             droppedQueries.remove(name);
-            droppedVersions.removeIf(entry -> entry.query().name().equals(name));
+            dropsByName.remove(name);
             expectAnswer(cluster.executeStatement("DROP QUERY " + name + " PURGE"), () -> createQuery(name));
         } else if (choice == 6) {
             createBatch();
@@ -195,7 +215,10 @@ final class SimulatedClient {
 
     /** Returns {@code catalog} with the dropped queries that it has removed, so that their output is verified too. */
     Catalog restoreDroppedQueries(Catalog catalog) {
-        return catalog.apply(List.copyOf(droppedVersions));
+        return catalog.apply(dropsByName.values().stream()
+                .filter(drop -> !drop.hasNewInputIn(catalog))
+                .<CatalogChange>flatMap(drop -> drop.versions().stream())
+                .toList());
     }
 
     /** The new plan is equal to the first one, or needs the same state, other state or other operators. */
@@ -235,7 +258,7 @@ final class SimulatedClient {
                     .toList();
             // The history of a reference table is not kept for removed queries.
             if (versions.stream().noneMatch(entry -> CatalogLookup.readsTable(entry, "names"))) {
-                droppedVersions.addAll(versions);
+                dropsByName.put(name, new Drop(catalog, versions));
             }
         });
     }

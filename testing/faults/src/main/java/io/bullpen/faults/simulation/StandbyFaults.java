@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 /** Gives a scenario spare workers, aims faults at the copies of its dataflows, and checks the invariants of standbys. */
 final class StandbyFaults {
     private static final int MAX_FAULT_MILLIS = 3000;
+    private static final int MAX_TAKEOVER_FAULT_DELAY_MILLIS = 200;
     private static final int RECOVERY_TIMEOUT_MILLIS = 600_000;
 
     private final Simulator simulator;
@@ -70,13 +71,16 @@ final class StandbyFaults {
             }
             if (!copies.isEmpty() && !copies.getFirst().active() && remainingTakeoverFaults > 0) {
                 remainingTakeoverFaults--;
-                simulator.schedule(random.nextInt(200), () -> disturbTakeover(copies.getFirst()));
+                simulator.schedule(
+                        random.nextInt(MAX_TAKEOVER_FAULT_DELAY_MILLIS), () -> disturbTakeover(copies.getFirst()));
             }
         }
     }
 
+    /** Returns when the last scheduled fault has been injected. */
     void stopFaults() {
         remainingTakeoverFaults = 0;
+        simulator.runFor(MAX_TAKEOVER_FAULT_DELAY_MILLIS);
     }
 
     /** Checks that standbys write nothing, and that they catch up once the faults have ended. */

@@ -1,19 +1,19 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.dataflow.archive.ArchiveTopic;
+import io.bullpen.dataflow.archive.FallbackReader;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.PartitionFetch;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.bullpen.dataflow.archive.FallbackReader;
-import io.bullpen.dataflow.archive.ArchiveTopic;
-import io.bullpen.catalog.DataflowInput;
-import io.bullpen.environment.log.PartitionFetch;
-import io.bullpen.environment.log.LogPartition;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest extends ClusterFixture {

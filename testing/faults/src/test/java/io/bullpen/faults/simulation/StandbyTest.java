@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -11,10 +12,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
-import io.bullpen.catalog.Namespace;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** The active copy starts on "worker", and the standby on "spare". */
 class StandbyTest extends ClusterFixture {
