@@ -183,13 +183,13 @@ final class KafkaLogReader implements LogReader {
             leader = session.getMetadata().getLeader(fetch.partition());
         } catch (MissingPartitionException _) {
             throw new MissingPartitionException(
-                    fetch.partition().topic(), describeFetch(fetch) + " is missing: the partition does not exist");
+                    fetch.partition().topic(), fetch.describeOffset() + " is missing: the partition does not exist");
         }
         if (fetch.topicId() != null && !fetch.topicId().equals(leader.topicId().toString())) {
             throw new MissingPartitionException(
                     fetch.partition().topic(),
                     "%s is missing: the topic was created again, with ID %s instead of %s"
-                            .formatted(describeFetch(fetch), leader.topicId(), fetch.topicId()));
+                            .formatted(fetch.describeOffset(), leader.topicId(), fetch.topicId()));
         }
         return leader;
     }
@@ -238,7 +238,7 @@ final class KafkaLogReader implements LogReader {
             throw new LogException(
                     Reason.DATA_MISSING,
                     topic,
-                    "compaction has removed records at or after " + describeFetch(fetch)
+                    "compaction has removed records at or after " + fetch.describeOffset()
                             + "; set cleanup.policy=delete on the topic",
                     null);
         }
@@ -252,25 +252,19 @@ final class KafkaLogReader implements LogReader {
                     || !session.getMetadata().tryConfirmLeaders(List.of(fetch.partition()))
                     || findLeader(fetch).epoch() != leader.epoch()) {
                 throw new NotLeaderOrFollowerException(
-                        describeFetch(fetch) + " is unknown to a broker that may not be the leader");
+                        fetch.describeOffset() + " is unknown to a broker that may not be the leader");
             }
             throw new LogException(
                     Reason.DATA_MISSING,
                     fetch.partition().topic(),
-                    describeFetch(fetch) + " is missing: retention, deletion or truncation removed it",
+                    fetch.describeOffset() + " is missing: retention, deletion or truncation removed it",
                     null);
         }
         if (error != Errors.NONE) {
             throw LogErrors.createTopicError(
-                    error, fetch.partition().topic(), describeFetch(fetch) + ": " + error.message());
+                    error, fetch.partition().topic(), fetch.describeOffset() + ": " + error.message());
         }
     }
 
-    private static String describeFetch(PartitionFetch fetch) {
-        return "offset %d in partition %d of topic \"%s\""
-                .formatted(
-                        fetch.offset(),
-                        fetch.partition().index(),
-                        fetch.partition().topic());
-    }
+    
 }

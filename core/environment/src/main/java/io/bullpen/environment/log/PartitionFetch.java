@@ -27,4 +27,8 @@ public record PartitionFetch(
     public PartitionFetch(LogPartition partition, @Nullable String topicId, long offset, int maxBytes) {
         this(partition, topicId, offset, maxBytes, ReadPosition.UNKNOWN_EPOCH, /* requiresAllRecords= */ false);
     }
+
+public String describeOffset() {
+return "offset %d in partition %d of topic \"%s\"".formatted(offset, partition.index(), partition.topic());
+}
 }

@@ -126,7 +126,7 @@ public final class FallbackReader implements LogReader {
             List<PartitionFetch> requests, PartitionFetch archived, Optional<ArchiveBlock> found) {
         ArchiveBlock block = found.orElseThrow(() -> new LogException(
                 LogException.Reason.DATA_MISSING,
-                "retention has removed offset %d of %s".formatted(archived.offset(), archived.partition()),
+                "retention has removed " + archived.describeOffset(),
                 null));
         return requests.stream()
                 .map(request -> {
