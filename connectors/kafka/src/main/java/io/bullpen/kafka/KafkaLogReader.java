@@ -265,6 +265,4 @@ final class KafkaLogReader implements LogReader {
                     error, fetch.partition().topic(), fetch.describeOffset() + ": " + error.message());
         }
     }
-
-    
 }

@@ -28,7 +28,7 @@ public record PartitionFetch(
         this(partition, topicId, offset, maxBytes, ReadPosition.UNKNOWN_EPOCH, /* requiresAllRecords= */ false);
     }
 
-public String describeOffset() {
-return "offset %d in partition %d of topic \"%s\"".formatted(offset, partition.index(), partition.topic());
-}
+    public String describeOffset() {
+        return "offset %d in partition %d of topic \"%s\"".formatted(offset, partition.index(), partition.topic());
+    }
 }

@@ -125,9 +125,7 @@ public final class FallbackReader implements LogReader {
     private List<FetchedRecords> buildResults(
             List<PartitionFetch> requests, PartitionFetch archived, Optional<ArchiveBlock> found) {
         ArchiveBlock block = found.orElseThrow(() -> new LogException(
-                LogException.Reason.DATA_MISSING,
-                "retention has removed " + archived.describeOffset(),
-                null));
+                LogException.Reason.DATA_MISSING, "retention has removed " + archived.describeOffset(), null));
         return requests.stream()
                 .map(request -> {
                     ArchiveBlock records =
