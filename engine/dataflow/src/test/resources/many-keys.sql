@@ -11,3 +11,5 @@ CREATE QUERY expiring_keys AS SELECT trade_id, SUM(price) OVER w AS a FROM trade
   WINDOW w AS (PARTITION BY trade_id / 2 ORDER BY trade_time RANGE INTERVAL '0.5' SECOND PRECEDING) QUALIFY trade_id % 9 = 0;
 CREATE QUERY text_values AS SELECT trade_id, MIN(venue || trade_id) OVER w AS a, COUNT(DISTINCT trade_id / 2) OVER w AS b FROM trades
   WINDOW w AS (PARTITION BY symbol ORDER BY trade_time ROWS 4 PRECEDING) QUALIFY trade_id % 9 = 0;
+CREATE QUERY returning_keys AS SELECT trade_id, SUM(price) OVER w AS a FROM trades
+  WINDOW w AS (PARTITION BY trade_id % 50000 ORDER BY trade_time RANGE INTERVAL '0.5' SECOND PRECEDING) QUALIFY trade_id % 9 = 0;

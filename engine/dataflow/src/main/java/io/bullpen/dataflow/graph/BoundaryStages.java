@@ -87,8 +87,8 @@ final class BoundaryStages {
                 stages.getLink(first + 1));
         input.getScope().addConsumer(boundaries::addToTails);
         input.getScope().addConsumer(computedRows);
-        stages.getStage(first).addFinishAction(boundaries::sendTails);
-        stages.getStage(first + 1).addCutAction(boundaries::sendFinalStates);
+        stages.getStage(first).addActions(boundaries::beginTails, boundaries::sendTails);
+        stages.getStage(first + 1).addCutActions(boundaries::beginCut, boundaries::sendFinalStates);
         stages.getStage(first + STAGE_COUNT).addFinishAction(() -> {
             boundaries.restoreOwnership();
             operator.finishSlices();

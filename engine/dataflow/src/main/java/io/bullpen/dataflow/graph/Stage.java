@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.state.StateFileWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
+import java.util.function.Consumer;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.Step;
@@ -24,6 +25,23 @@ final class Stage {
     private @Nullable Step currentStep;
     private int finishedCount;
 
+    private record Actions(Consumer<Step> beginAction, Runnable finishAction, long idleEndNanos) implements StepListener {
+        @Override
+        public void beginStep(Step step) {
+            beginAction.accept(step);
+        }
+
+        @Override
+        public void finishStep(Step step) {
+            finishAction.run();
+        }
+
+        @Override
+        public long getIdleEndNanos() {
+            return idleEndNanos;
+        }
+    }
+
     Stage(int taskCount) {
         exchanges = new ExchangeGroup(taskCount);
     }
@@ -36,29 +54,18 @@ final class Stage {
 
     /** Runs {@code action} in each step, after the operators added so far have finished it and before the others do. */
     void addFinishAction(Runnable action) {
-        addListener(new StepListener() {
-            @Override
-            public void finishStep(Step step) {
-                action.run();
-            }
-        });
+        addActions(_ -> {}, action);
     }
 
-    /** Is {@link #addFinishAction} for the steps that are cuts. */
-    void addCutAction(Runnable action) {
-        addListener(new StepListener() {
-            @Override
-            public void finishStep(Step step) {
-                if (step.cut()) {
-                    action.run();
-                }
-            }
+    /** Is {@link #addFinishAction} with a further action at the beginning of each step. */
+    void addActions(Consumer<Step> beginAction, Runnable finishAction) {
+        addListener(new Actions(beginAction, finishAction, Long.MIN_VALUE));
+    }
 
-            @Override
-            public long getIdleEndNanos() {
-                return Long.MAX_VALUE;
-            }
-        });
+    /** Is {@link #addActions} for the steps that are cuts. */
+    void addCutActions(Consumer<Step> beginAction, Runnable finishAction) {
+        listeners.add(new Actions(beginAction, finishAction, Long.MAX_VALUE));
+        idleEndNanos.add(Long.MAX_VALUE);
     }
 
     void addStatefulNode(StatefulNode node) {

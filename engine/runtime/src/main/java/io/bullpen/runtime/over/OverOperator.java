@@ -14,7 +14,6 @@ import io.bullpen.runtime.over.block.ForwardingColumn;
 import io.bullpen.runtime.over.block.PeerBuffer;
 import io.bullpen.runtime.over.block.RowRange;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +21,9 @@ import org.jspecify.annotations.Nullable;
  * in event order. If there is a RANGE frame, a step must hold all rows of each of its event times.
  */
 public final class OverOperator implements StatefulOperator {
-    /** Fewer keys than this are not worth a search for expired ones. */
-    static final int MIN_EVICTION_KEY_COUNT = 1 << 14;
-
-    /** A few keys are worth that search once they are this large together. */
-    private static final long MIN_EVICTION_BYTES = 4 << 20;
-
-    private static final long KEYS_PER_LIVE_KEY = 4;
-
-    private final PhysicalOperator.Over plan;
     private final BlockInput blocks;
     private final BatchConsumer consumer;
-    private final boolean keysExpire;
+    private final KeyEviction eviction;
 
     /** Null unless there is a RANGE frame. */
     private final @Nullable PeerBuffer peerBuffer;
@@ -41,17 +31,14 @@ public final class OverOperator implements StatefulOperator {
     private final RowRange outputRows;
 
     private OverState state;
-    private long evictionKeyCount = MIN_EVICTION_KEY_COUNT;
-    private long evictionBytes = MIN_EVICTION_BYTES;
 
     public OverOperator(PhysicalOperator.Over plan, InputBinder input, BatchConsumer consumer) {
-        this.plan = plan;
         this.consumer = consumer;
         outputRows = new RowRange(input.getPool());
-        keysExpire = plan.getRetentionNanos() != Long.MAX_VALUE;
         peerBuffer = OverState.hasRangeFrame(plan) ? new PeerBuffer(input, plan.keys(), this::processBlock) : null;
         blocks = peerBuffer != null ? peerBuffer : BlockInput.ofBatches(input);
-        state = new OverState(plan, blocks);
+        eviction = new KeyEviction(plan, blocks);
+        state = eviction.createState();
     }
 
     /** Returns true if each input batch is passed on, with the same rows, before {@link #acceptBatch} returns. */
@@ -71,10 +58,7 @@ public final class OverOperator implements StatefulOperator {
 
     @Override
     public void beginStep(Step step) {
-        state.keys.beginStep(step);
-        if (state.timeouts != null) {
-            state.timeouts.beginStep(step);
-        }
+        state.beginStep(step);
     }
 
     @Override
@@ -97,9 +81,7 @@ public final class OverOperator implements StatefulOperator {
         }
         state.compactDictionaries();
         state.keys.finishStep();
-        if (keysExpire && (state.keys.size() >= evictionKeyCount || state.getRetainedBytes() >= evictionBytes)) {
-            evictExpiredKeys();
-        }
+        state = eviction.evictExpiredKeys(state);
     }
 
     @Override
@@ -151,20 +133,6 @@ public final class OverOperator implements StatefulOperator {
         state.beginBlock(rowCount);
         outputRows.emitRows(0, rowCount, consumer);
         state.finishBlock();
-    }
-
-    /** Frees the keys that can affect no later result, and renumbers the others. Waiting for growth amortizes the copy. */
-    private void evictExpiredKeys() {
-        int[] liveKeyIds = state.timeouts != null
-                ? state.timeouts.listLiveKeys()
-                : Objects.requireNonNull(state.times).listLiveKeys();
-        if (liveKeyIds.length <= state.keys.size() / 2) {
-            OverState compact = new OverState(plan, blocks);
-            compact.copyStates(state, liveKeyIds);
-            state = compact;
-        }
-        evictionBytes = Math.max(MIN_EVICTION_BYTES, KEYS_PER_LIVE_KEY * state.getRetainedBytes());
-        evictionKeyCount = Math.max(MIN_EVICTION_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
     }
 
     private ColumnReader bindBlockColumn(ColumnReference column) {

@@ -56,6 +56,12 @@ final class OverSnapshots {
         writeDelta(target);
     }
 
+    /** Makes the next delta complete, because no other can remove a key. */
+    void discardWrittenCounts() {
+        writtenKeyCount = 0;
+        writtenRowCounts = LongArrays.EMPTY_ARRAY;
+    }
+
     void writeDelta(ByteWriter target) {
         KeyChanges changes = listChanges(writtenKeyCount == 0);
         int[] newKeyIds = IntStream.range(writtenKeyCount, keys.size()).toArray();

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.runtime.Step;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
@@ -66,6 +67,13 @@ final class OverState {
         return plan.calls().stream().anyMatch(started -> started.call().frame().unit() == Frame.Unit.RANGE);
     }
 
+    void beginStep(Step step) {
+        keys.beginStep(step);
+        if (timeouts != null) {
+            timeouts.beginStep(step);
+        }
+    }
+
     /** Makes the results of the input's current block readable until {@link #finishBlock}. */
     void beginBlock(int rowCount) {
         keys.beginBlock(rowCount);
@@ -89,6 +97,11 @@ final class OverState {
             byteCount += series.getRetainedBytes();
         }
         return byteCount + (times != null ? times.getRetainedBytes() : 0);
+    }
+
+    /** Returns the keys that can affect a later result, in ascending order. The plan's retention must be bounded. */
+    int[] listLiveKeys() {
+        return timeouts != null ? timeouts.listLiveKeys() : Objects.requireNonNull(times).listLiveKeys();
     }
 
     void compactDictionaries() {
@@ -132,6 +145,9 @@ final class OverState {
         KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
         if (times != null && times.hasRanges()) {
             times.appendState(source, changes);
+        }
+        if (timeouts != null) {
+            timeouts.restartTimeouts(keyIds);
         }
         for (ArgumentSeries series : allSeries) {
             series.appendState(source, changes);

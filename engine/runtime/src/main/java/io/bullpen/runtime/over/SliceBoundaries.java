@@ -1,5 +1,9 @@
 package io.bullpen.runtime.over;
 
+import java.util.stream.IntStream;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.BatchScope;
+import java.util.function.Function;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
@@ -31,12 +35,13 @@ import java.util.function.Supplier;
  * </ol>
  *
  * <p>So at a cut each operator holds exactly the keys that it owns, and checkpoints and plan changes are unaware
- * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan.
+ * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan. If it
+ * evicts a key, the final state of that key is empty, so that both count its later rows from 0.
  */
 public final class SliceBoundaries {
     private final Supplier<OverOperator> operator;
-    private final OverState tails;
-    private final OverState combined;
+    private final KeyEviction tailEviction;
+    private final KeyEviction combinedEviction;
     private final Placement placement;
 
     private final StageLink.Outbox initialOutbox;
@@ -49,6 +54,8 @@ public final class SliceBoundaries {
     /** The keys of {@code combined} that have had rows since the last cut. */
     private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
 
+    private OverState tails;
+    private OverState combined;
     private List<StageChannel.Frame> finalStates = List.of();
     private boolean initialStatesSent;
 
@@ -67,6 +74,19 @@ public final class SliceBoundaries {
         int[] computeKeyGroups(Vector[] keys, int keyCount);
     }
 
+    /** Shares no key table with the tails, whose stage can be in a later step. */
+    private record CombinerInput(InputBinder source) implements BlockInput {
+        @Override
+        public InputBinder getSource() {
+            return source;
+        }
+
+        @Override
+        public <T> Supplier<T> shareInOrigin(Object key, Function<BatchScope, T> factory) {
+            return BlockInput.super.shareInOrigin(List.of(CombinerInput.class, key), factory);
+        }
+    }
+
     /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
     public SliceBoundaries(
             PhysicalOperator.Over plan,
@@ -77,8 +97,10 @@ public final class SliceBoundaries {
             StageLink fromCombiners) {
         this.placement = placement;
         this.operator = operator;
-        tails = new OverState(plan, BlockInput.ofBatches(slicedInput));
-        combined = new OverState(plan, BlockInput.ofBatches(slicedInput));
+        tailEviction = new KeyEviction(plan, BlockInput.ofBatches(slicedInput));
+        combinedEviction = new KeyEviction(plan, new CombinerInput(slicedInput));
+        tails = tailEviction.createState();
+        combined = combinedEviction.createState();
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
         tailOutbox = toCombiners.addChannel(this::combineTails);
         boundaryOutbox = fromCombiners.addChannel(frames -> {
@@ -86,6 +108,11 @@ public final class SliceBoundaries {
             state.borrowedKeyIds.addAll(replaceStates(state, frames));
         });
         finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
+    }
+
+    /** Begins the first stage. */
+    public void beginTails(Step step) {
+        tails.keys.beginStep(step);
     }
 
     /** Adds a batch of the sliced input, in the first stage. */
@@ -102,6 +129,7 @@ public final class SliceBoundaries {
             initialStatesSent = true;
             routeStates(initialOutbox, operator.get().getState(), listOwnedSlicedKeys(), placement.combinerOffset());
         }
+        tails.keys.finishStep();
         if (tailKeyIds.isEmpty()) {
             return;
         }
@@ -110,23 +138,49 @@ public final class SliceBoundaries {
         tails.clearStates(keyIds);
         tails.compactDictionaries();
         tailKeyIds.clear();
+        tails = tailEviction.evictExpiredKeys(tails);
+    }
+
+    /** Begins the second stage of a step that is a cut. */
+    public void beginCut(Step step) {
+        combined.beginStep(step);
     }
 
     /** Ends the second stage of a step that is a cut. */
     public void sendFinalStates() {
+        combined.keys.finishStep();
+        if (combined.timeouts != null) {
+            combined.timeouts.restartTimeouts(changedKeyIds.toIntArray());
+        }
+        OverState retained = combinedEviction.evictExpiredKeys(combined);
+        if (!retained.equals(combined)) {
+            IntSet liveKeyIds = IntSet.of(combined.listLiveKeys());
+            int[] expiredKeyIds = IntStream.range(0, combined.keys.size()).filter(keyId -> !liveKeyIds.contains(keyId)).toArray();
+            combined.clearStates(expiredKeyIds);
+            changedKeyIds.addAll(IntArrayList.wrap(expiredKeyIds));
+        }
         routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
         changedKeyIds.clear();
+        combined = retained;
     }
 
     /** Ends the third stage, after the operator has finished the step. */
     public void restoreOwnership() {
-
-        replaceStates(operator.get().getState(), finalStates);
+        if (finalStates.isEmpty()) {
+            return;
+        }
+        OverState state = operator.get().getState();
+        if (replaceStates(state, finalStates).intStream().anyMatch(keyId -> state.keys.getRowCount(keyId) == 0)) {
+            state.snapshots.discardWrittenCounts();
+        }
         finalStates = List.of();
     }
 
-    private void combineTails(List<StageChannel.Frame> frames) {
+    int countCopiedKeys() {
+        return tails.keys.size() + combined.keys.size();
+    }
 
+    private void combineTails(List<StageChannel.Frame> frames) {
         for (StageChannel.Frame frame : frames) {
             ByteReader source = new ByteReader(frame.bytes());
             int[] keyIds = combined.readKeys(source);

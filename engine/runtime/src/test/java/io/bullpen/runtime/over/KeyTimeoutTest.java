@@ -2,6 +2,11 @@ package io.bullpen.runtime.over;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.data.Vector;
+import java.util.Collections;
+import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -27,7 +32,7 @@ class KeyTimeoutTest {
 
     @Test
     void freesKeysAlthoughEveryStepFollowsARestore() {
-        int keysPerStep = OverOperator.MIN_EVICTION_KEY_COUNT / 8;
+        int keysPerStep = KeyEviction.MIN_KEY_COUNT / 8;
         PhysicalOperator.Over plan = createPlan(AggregateFunction.COUNT);
         OperatorHarness<OverOperator> harness = createHarness(plan);
         for (long time = 0; time < 20; time++) {
@@ -38,7 +43,7 @@ class KeyTimeoutTest {
 
             assertThat(runStep(harness, time, rows).getLast()).containsExactly(time < TIMEOUT_NANOS ? 1L : 2L);
             assertThat(harness.getOperator().listKeys().size())
-                    .isLessThan(OverOperator.MIN_EVICTION_KEY_COUNT + keysPerStep * 2);
+                    .isLessThan(KeyEviction.MIN_KEY_COUNT + keysPerStep * 2);
 
             ByteWriter snapshot = new ByteWriter();
             harness.getOperator().writeSnapshot(snapshot);
@@ -65,6 +70,54 @@ class KeyTimeoutTest {
         }
 
         assertThat(harness.getOperator().listKeys().size()).isLessThan(stepCount / 2);
+    }
+
+    @Test
+    void freesTheCopiesOfSlicedKeys() {
+        int rowCount = 1024;
+        PhysicalOperator.Over plan = createPlan(AggregateFunction.COUNT);
+        OperatorHarness<OverOperator> owner = createHarness(plan);
+        List<Runnable> deliveries = new ArrayList<>();
+        StageLink link = channel -> (_, contentWriter) -> {
+            ByteWriter content = new ByteWriter();
+            contentWriter.accept(content);
+            deliveries.add(() -> channel.receiveFrames(List.of(new StageChannel.Frame(0, content.toSlice()))));
+        };
+        Vector keys = new Vector(OverPlans.KEY.type());
+        Vector values = Vector.of(SqlType.BIGINT, Collections.nCopies(rowCount, 1L));
+        ExpressionScope input = new ExpressionScope(column -> () -> column.equals(VALUE) ? values : keys);
+        var placement = new SliceBoundaries.Placement(
+                (_, keyCount) -> IntStream.range(0, keyCount).toArray(), (_, keyCount) -> new int[keyCount], 1, 0);
+        SliceBoundaries boundaries = new SliceBoundaries(plan, owner::getOperator, input, placement, link, link);
+        input.addConsumer(boundaries::addToTails);
+
+        for (long time = 0; time < 8L * KeyEviction.MIN_KEY_COUNT / rowCount; time++) {
+            Step step = new Step(Position.atTime(time), Position.atTime(time + 1), true);
+            List<Map<String, Object>> rows = new ArrayList<>();
+            keys.reset(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                String key = time / 2 + "/" + row;
+                keys.setObject(row, key);
+                rows.add(createRow(key, 1));
+            }
+            boundaries.beginTails(step);
+            input.acceptBatch(rows.size());
+            boundaries.sendTails();
+            boundaries.beginCut(step);
+            runDeliveries(deliveries);
+            boundaries.sendFinalStates();
+            runDeliveries(deliveries);
+
+            assertThat(runStep(owner, time, rows).getLast()).containsExactly(time % 2 + 1);
+            boundaries.restoreOwnership();
+            assertThat(boundaries.countCopiedKeys()).isLessThan(2 * KeyEviction.MIN_KEY_COUNT);
+        }
+    }
+
+    private static void runDeliveries(List<Runnable> deliveries) {
+        while (!deliveries.isEmpty()) {
+            deliveries.removeFirst().run();
+        }
     }
 
     private static PhysicalOperator.Over createPlan(AggregateFunction function) {

@@ -193,7 +193,7 @@ class OverOperatorTest {
 
     @Test
     void evictsKeysThatLeftTheRangeFrames() {
-        int keysPerStep = OverOperator.MIN_EVICTION_KEY_COUNT / 8;
+        int keysPerStep = KeyEviction.MIN_KEY_COUNT / 8;
         List<StartedCall> calls =
                 List.of(OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, 2), 0));
         OperatorHarness<OverOperator> harness = createHarness(new Random(1), List.of(OverPlans.KEY), calls);

@@ -41,6 +41,12 @@ public final class KeyTimeouts {
         }
     }
 
+    public void restartTimeouts(int[] keyIds) {
+        for (int keyId : keyIds) {
+            setTime(keyId, stepEndNanos);
+        }
+    }
+
     /** Returns the keys with rows whose timeout has not passed at the end of the step. */
     public int[] listLiveKeys() {
         IntArrayList liveKeyIds = new IntArrayList();
@@ -55,6 +61,7 @@ public final class KeyTimeouts {
 
     /** Gives the key with ID i the time that {@code sourceKeyIds[i]} has in {@code source}. */
     public void copyTimes(KeyTimeouts source, int[] sourceKeyIds) {
+        stepEndNanos = source.stepEndNanos;
         for (int keyId = 0; keyId < sourceKeyIds.length; keyId++) {
             setTime(keyId, source.getTime(sourceKeyIds[keyId]));
         }

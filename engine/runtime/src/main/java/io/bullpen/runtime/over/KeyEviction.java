@@ -1,0 +1,47 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.over.block.BlockInput;
+
+/** Frees the keys of an {@link OverState} that can affect no later result. Waiting for growth amortizes the copy of the others. */
+final class KeyEviction {
+    /** Fewer keys than this are not worth a search for expired ones. */
+    static final int MIN_KEY_COUNT = 1 << 14;
+
+    /** A few keys are worth that search once they are this large together. */
+    private static final long MIN_BYTES = 4 << 20;
+
+    private static final long KEYS_PER_LIVE_KEY = 4;
+
+    private final PhysicalOperator.Over plan;
+    private final BlockInput input;
+    private final boolean keysExpire;
+    private long thresholdKeyCount = MIN_KEY_COUNT;
+    private long thresholdBytes = MIN_BYTES;
+
+    KeyEviction(PhysicalOperator.Over plan, BlockInput input) {
+        this.plan = plan;
+        this.input = input;
+        keysExpire = plan.getRetentionNanos() != Long.MAX_VALUE;
+    }
+
+    OverState createState() {
+        return new OverState(plan, input);
+    }
+
+    /** Returns {@code state}, or a copy with only its live keys, which have new IDs. */
+    OverState evictExpiredKeys(OverState state) {
+        if (!keysExpire || (state.keys.size() < thresholdKeyCount && state.getRetainedBytes() < thresholdBytes)) {
+            return state;
+        }
+        int[] liveKeyIds = state.listLiveKeys();
+        OverState result = state;
+        if (liveKeyIds.length <= state.keys.size() / 2) {
+            result = createState();
+            result.copyStates(state, liveKeyIds);
+        }
+        thresholdBytes = Math.max(MIN_BYTES, KEYS_PER_LIVE_KEY * result.getRetainedBytes());
+        thresholdKeyCount = Math.max(MIN_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);
+        return result;
+    }
+}
