@@ -24,4 +24,13 @@ public record SourceGap(
         @Stored("resultOffsets") Map<Integer, List<Long>> resultOffsets,
         @Stored("sideOutputOffsets") Map<String, List<Long>> sideOutputOffsets,
         @Stored("sourceOffsets") List<Long> sourceOffsets)
-        implements CatalogChange {}
+        implements CatalogChange {
+    /** Returns a gap in the late and rejected records alone. It exempts no output from verification. */
+    public static SourceGap ofSideOutputs(String table, String cause) {
+        return new SourceGap(table, cause, Long.MIN_VALUE, Long.MIN_VALUE, Map.of(), Map.of(), List.of());
+    }
+
+    public boolean affectsResults() {
+        return endNanos != Long.MIN_VALUE;
+    }
+}

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record ReferenceExecutor(
         LogicalPlan plan, Map<String, ReferenceEntry> references, long startNanos, long watermarkNanos) {
     /** One error record. {@code partition} and {@code offset} are -1 for a window result. */
-    public record RowError(long timeNanos, int partition, long offset, EvaluationError error) {}
+    public record RowError(long timeNanos, @Nullable String table, int partition, long offset, EvaluationError error) {}
 
     /**
      * The output of a query.
@@ -107,7 +107,7 @@ public record ReferenceExecutor(
         }
         for (RemovedRow removed : output.removedRows()) {
             EventRow row = removed.row();
-            result.errors().add(new RowError(row.timeNanos(), row.partition(), row.offset(), removed.error()));
+            result.errors().add(new RowError(row.timeNanos(), row.table(), row.partition(), row.offset(), removed.error()));
         }
     }
 }

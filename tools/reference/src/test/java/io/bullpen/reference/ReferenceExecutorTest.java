@@ -61,8 +61,8 @@ class ReferenceExecutorTest {
         assertThat(result.rows()).extracting(List::getFirst).containsExactly(Long.MAX_VALUE, Long.MAX_VALUE - 1);
         assertThat(result.errors())
                 .containsExactlyInAnyOrder(
-                        new ReferenceExecutor.RowError(NANOS_PER_SECOND, 0, 1, EvaluationError.INVALID_CAST),
-                        new ReferenceExecutor.RowError(2 * NANOS_PER_SECOND, 0, 2, EvaluationError.OVERFLOW));
+                        new ReferenceExecutor.RowError(NANOS_PER_SECOND, "trades", 0, 1, EvaluationError.INVALID_CAST),
+                        new ReferenceExecutor.RowError(2 * NANOS_PER_SECOND, "trades", 0, 2, EvaluationError.OVERFLOW));
     }
 
     @Test

@@ -78,12 +78,13 @@ final class CollectedOutput {
     private static String formatError(StandingQuery query, ReferenceExecutor.RowError error) {
         boolean sourceRow = error.partition() >= 0;
         return """
-                {"query":"%s","query_id":%d,"reason":"%s","event_time":"%s","partition":%s,"offset":%s}""".formatted(
+                {"query":"%s","query_id":%d,"reason":"%s","event_time":"%s","partition":%s,"offset":%s%s}""".formatted(
                         query.name(),
                         query.id(),
                         error.error().getReason(),
                         Instant.EPOCH.plusNanos(error.timeNanos()),
                         sourceRow ? error.partition() : null,
-                        sourceRow ? error.offset() : null);
+                        sourceRow ? error.offset() : null,
+ sourceRow && query.plan().getStreams().size() > 1 ? ",\"table\":\"%s\"".formatted(error.table()) : "");
     }
 }

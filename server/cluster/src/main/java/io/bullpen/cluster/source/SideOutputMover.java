@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SideOutputOwnership;
@@ -65,13 +66,24 @@ public final class SideOutputMover {
         }
         for (DataflowEntry dataflow : dataflows) {
             if (isFinishedPass(dataflow, table)) {
-                return control.removeDataflow(dataflow.id(), _ -> true);
+                return finishPass(dataflow, table);
             }
             if (isBehind(dataflow, table, earlier)) {
                 return releaseOffsets(dataflow.id(), table);
             }
         }
         return CompletableFuture.allOf();
+    }
+
+    /** Removes {@code pass}, but first records the gap that its failure leaves. */
+    private CompletableFuture<Catalog> finishPass(DataflowEntry pass, String table) {
+        SourceGap gap = SourceGap.ofSideOutputs(table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()));
+        return pass.error() == null || control.getCatalog().gaps().contains(gap)
+                ? control.removeDataflow(pass.id(), _ -> true)
+                : control.updateCatalog(
+                        new ClusterControl.Hold.Nothing(),
+                        (catalog, _) -> CompletableFuture.completedFuture(
+                                catalog.dataflows().containsKey(pass.id()) ? List.of(gap) : List.of()));
     }
 
     /** Returns true if {@code owner} has not read a shared offset that another dataflow had passed in the {@code earlier} status. */

@@ -96,13 +96,12 @@ public final class ObjectDescription {
                 "%s - INTERVAL '%s' SECOND"
                         .formatted(table.columns().get(table.timeColumnIndex()).name(), latenessSeconds));
         for (SourceGap gap : catalog.listGaps(table.name())) {
-            addProperty(
-                    "gap",
-                    "from %s to %s, because %s"
-                            .formatted(
+            String extent = gap.affectsResults()
+                    ? "from %s to %s".formatted(
                                     StatusViews.formatTime(gap.startNanos(), "the beginning"),
-                                    StatusViews.formatTime(gap.endNanos(), "the beginning"),
-                                    gap.cause()));
+                                    StatusViews.formatTime(gap.endNanos(), "the beginning"))
+                    : "in the late and rejected records";
+            addProperty("gap", extent + ", because " + gap.cause());
         }
         addProperty("late topic", namespace.getLatePartition(table.name()).topic());
         addProperty(

@@ -139,7 +139,7 @@ abstract class ClusterFixture {
         }
     }
 
-    private <T> List<T> readRecords(String topic, Function<RecordCursor, T> reader) {
+    <T> List<T> readRecords(String topic, Function<RecordCursor, T> reader) {
         List<T> values = new ArrayList<>();
         List<OffsetRange> offsets = log.listOffsets(topic);
         for (int index = 0; index < offsets.size(); index++) {

@@ -151,6 +151,33 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
+    void recordsAGapIfTheLateRecordsOfARemovedJoinAreLost() {
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runBothFeeds(3000);
+        log.expireRecords("events");
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
+        runFeed(8000);
+
+        assertThat(getCatalog().listGaps("events"))
+                .singleElement()
+                .matches(gap -> !gap.affectsResults() && gap.cause().contains("offset"));
+        assertThat(getCatalog().dataflows()).hasSize(1);
+    }
+
+    @Test
+    void namesTheStreamInAnErrorRecord() {
+        execute("CREATE QUERY failing AS " + SPREADS + " AND 1 / (q.bid - q.bid) > 0 WHERE CAST(e.name AS INT) > 0");
+        runBothFeeds(5000);
+
+        assertThat(readRecords("bullpen.errors", record -> record.getValue().decodeUtf8()))
+                .map(error -> error.replaceAll(".*\"reason\":\"([^\"]*).*\"table\":\"([^\"]*).*", "$2: $1"))
+                .containsOnly("quotes: division by zero", "events: invalid cast");
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
         runBothFeeds(3000);
         execute("CREATE QUERY recent AS " + TOTALS);

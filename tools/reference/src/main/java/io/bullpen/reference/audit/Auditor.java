@@ -42,8 +42,8 @@ public final class Auditor {
                 .forEach(dataflow -> warnings.add("dataflow %d has stopped reading %s: %s"
                         .formatted(dataflow.id(), String.join(" and ", dataflow.listTables()), dataflow.error())));
         catalog.gaps()
-                .forEach(gap -> warnings.add("%s has a gap, before which its side outputs are not audited: %s"
-                        .formatted(gap.table(), gap.cause())));
+                .forEach(gap -> warnings.add("%s has a gap%s: %s"
+                        .formatted(gap.table(), gap.affectsResults() ? ", before which its side outputs are not audited" : " in its side outputs", gap.cause())));
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(

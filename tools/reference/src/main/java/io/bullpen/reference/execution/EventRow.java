@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of boxed values and its position in event order.
  *
+ * @param table the stream of a source row, once a scan has read it
  * @param partition the source partition, or -1 for the result of a window, a union or an interval join
  * @param offset the source offset, or -1 for the result of a window, a union or an interval join
  * @param key the values of the keys of the last keyed node that the row passed
  */
 public record EventRow(
         long timeNanos,
+        @Nullable String table,
         int partition,
         long offset,
         List<@Nullable Object> key,
@@ -35,11 +37,11 @@ public record EventRow(
             Comparator.comparingLong(EventRow::timeNanos).thenComparing(EventRow::key, BoxedValues::compareKeys);
 
     public static EventRow ofSource(long timeNanos, int partition, long offset, @Nullable Object[] values) {
-        return new EventRow(timeNanos, partition, offset, List.of(), values);
+        return new EventRow(timeNanos, null, partition, offset, List.of(), values);
     }
 
     static EventRow ofWindow(long endNanos, List<@Nullable Object> key, @Nullable Object[] values) {
-        return new EventRow(endNanos - 1, -1, -1, key, values);
+        return new EventRow(endNanos - 1, null, -1, -1, key, values);
     }
 
     public boolean isWindowResult() {
@@ -47,15 +49,19 @@ public record EventRow(
     }
 
     EventRow withValues(@Nullable Object[] newValues) {
-        return new EventRow(timeNanos, partition, offset, key, newValues);
+        return new EventRow(timeNanos, table, partition, offset, key, newValues);
+    }
+
+    EventRow withTable(String newTable) {
+        return new EventRow(timeNanos, newTable, partition, offset, key, values);
     }
 
     EventRow withoutSource() {
-        return new EventRow(timeNanos, -1, -1, key, values);
+        return new EventRow(timeNanos, null, -1, -1, key, values);
     }
 
     EventRow withKey(List<@Nullable Object> newKey) {
-        return new EventRow(timeNanos, partition, offset, newKey, values);
+        return new EventRow(timeNanos, table, partition, offset, newKey, values);
     }
 
     EventRow appendValues(@Nullable Object[] appended) {

@@ -177,7 +177,7 @@ final class RowJoin implements RowSource {
     }
 
     private EventRow createResult(EventRow row, @Nullable Object[] rightValues, long timeNanos) {
-        EventRow result = new EventRow(timeNanos, row.partition(), row.offset(), row.key(), row.values())
+        EventRow result = new EventRow(timeNanos, row.table(), row.partition(), row.offset(), row.key(), row.values())
                 .appendValues(rightValues);
         return range.asOf() ? result : result.withoutSource();
     }

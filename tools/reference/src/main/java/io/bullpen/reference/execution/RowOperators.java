@@ -65,7 +65,7 @@ final class RowOperators {
 
     RowOperator createOperator(LogicalNode node, long startNanos) {
         return switch (node) {
-            case ScanNode _ -> createScan(startNanos);
+            case ScanNode scan -> createScan(scan.table().name(), startNanos);
             case UnionNode _, StreamJoinNode _ ->
                 throw new IllegalArgumentException("node has several inputs: " + node);
             case FilterNode filter -> createFilter(filter);
@@ -142,10 +142,10 @@ final class RowOperators {
         };
     }
 
-    private static RowOperator createScan(long startNanos) {
+    private static RowOperator createScan(String table, long startNanos) {
         return (rows, watermarkNanos, output) -> rows.forEach(row -> {
             if (row.timeNanos() >= startNanos && row.timeNanos() < watermarkNanos) {
-                output.addRow(row);
+                output.addRow(row.withTable(table));
             }
         });
     }

@@ -24,7 +24,7 @@ final class SideRecords {
     private static final List<String> EXCLUDED_FIELDS =
             List.of("partition", "offset", "reason", "watermark", "key", "value");
     private static final List<String> ERROR_FIELDS =
-            List.of("query_id", "query", "reason", "event_time", "partition", "offset");
+            List.of("query_id", "query", "reason", "event_time", "partition", "offset", "table");
 
     private SideRecords() {}
 
@@ -46,14 +46,17 @@ final class SideRecords {
 
     static String formatError(StandingQuery query, RemovedRow removed) {
         EventRow row = removed.row();
-        return MAPPER.createObjectNode()
+        ObjectNode error = MAPPER.createObjectNode()
                 .put("query_id", query.id())
                 .put("query", query.name())
                 .put("reason", removed.error().getReason())
                 .put("event_time", TimeValues.toInstant(row.timeNanos()).toString())
                 .put("partition", row.isWindowResult() ? null : row.partition())
-                .put("offset", row.isWindowResult() ? null : row.offset())
-                .toString();
+                .put("offset", row.isWindowResult() ? null : row.offset());
+        if (!row.isWindowResult() && query.plan().getStreams().size() > 1) {
+            error.put("table", row.table());
+        }
+        return error.toString();
     }
 
     static String normalizeExcluded(byte[] json) {

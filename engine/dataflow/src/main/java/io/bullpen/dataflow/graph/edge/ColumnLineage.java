@@ -8,7 +8,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
-import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.plan.table.StreamTable;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param computedColumns the results of frames, windows, joins and unions. Only they may hold an error, or be absent from the next plan.
  * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
  * @param timeAlias the column that equals TIME; null after a window, whose rows have times of their own
- * @param layout that of the rows' sequences, unless they are negative
+ * @param table the stream whose records the rows' sequences identify, unless they are negative
  */
 public record ColumnLineage(
         Set<ColumnReference> computedColumns,
         Set<Expression> partitionColumns,
         @Nullable ColumnReference timeAlias,
-        SequenceLayout layout) {
+        StreamTable table) {
     public boolean canFail(Expression expression) {
         return Expressions.canFail(expression, computedColumns);
     }
@@ -50,13 +50,13 @@ public record ColumnLineage(
             case SessionGroups sessions -> computed.addAll(sessions.listStateParts());
             case FilledWindows filled -> computed.addAll(filled.listStateParts());
             case TopRows top -> {
-                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, layout);
+                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, table);
             }
             case PhysicalOperator.Combining combining -> {
                 combining
                         .inputColumns()
                         .forEach(columns -> columns.forEach(column -> computed.add(column.toReference())));
-                return new ColumnLineage(computed, Set.of(), null, layout);
+                return new ColumnLineage(computed, Set.of(), null, table);
             }
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
@@ -70,6 +70,6 @@ public record ColumnLineage(
         computed.addAll(computedColumns);
         renamed.addAll(partitionColumns);
         return new ColumnLineage(
-                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, layout);
+                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, table);
     }
 }

@@ -38,7 +38,7 @@ public final class NodeOutput {
         ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
         return new NodeOutput(
                 0,
-                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn, SequenceLayout.of(table)),
+                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn, table),
                 source -> new ExpressionScope(source, pool));
     }
 

@@ -28,7 +28,7 @@ public final class DownstreamQueries {
             PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail) {
         // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
         return canFail
-                ? ErrorOutput.bindListener(scope, input.getLineage().layout(), getErrorOutputs(node.id()))
+                ? ErrorOutput.bindListener(scope, input.getLineage().table(), getErrorOutputs(node.id()))
                 : (_, error) -> {
                     throw new IllegalStateException(
                             "node %s yielded %s, expected no error".formatted(node.id(), error));

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph.output;
 
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -23,12 +24,12 @@ public final class ErrorOutput {
     private static final Json JSON = new Json();
 
     private final StandingQuery query;
-
+    private final boolean readsSeveralStreams;
     private final OutputBuffers buffers;
 
     ErrorOutput(StandingQuery query, OutputBuffers buffers) {
         this.query = query;
-
+        readsSeveralStreams = query.plan().getStreams().size() > 1;
         this.buffers = buffers;
     }
 
@@ -37,13 +38,13 @@ public final class ErrorOutput {
     }
 
     /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
-    static RowErrorListener bindListener(InputBinder input, SequenceLayout layout, List<ErrorOutput> outputs) {
+    static RowErrorListener bindListener(InputBinder input, StreamTable table, List<ErrorOutput> outputs) {
         ColumnReader times = input.bind(PhysicalOperator.TIME);
         ColumnReader sequences = input.bind(PhysicalOperator.SEQUENCE);
         return (row, error) -> {
             Position position =
                     new Position(times.read().getWords()[row], sequences.read().getWords()[row]);
-            outputs.forEach(output -> output.writeError(position, layout, error));
+            outputs.forEach(output -> output.writeError(position, table, error));
         };
     }
 
@@ -56,7 +57,8 @@ public final class ErrorOutput {
                 .get("reason"));
     }
 
-    private void writeError(Position position, SequenceLayout layout, EvaluationError error) {
+    private void writeError(Position position, StreamTable table, EvaluationError error) {
+        SequenceLayout layout = SequenceLayout.of(table);
         boolean sourceRow = position.sequence() >= 0;
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("query", query.name());
@@ -65,6 +67,9 @@ public final class ErrorOutput {
         fields.put("event_time", Instant.EPOCH.plusNanos(position.timeNanos()).toString());
         fields.put("partition", sourceRow ? layout.getPartition(position.sequence()) : null);
         fields.put("offset", sourceRow ? layout.getOffset(position.sequence()) : null);
+        if (sourceRow && readsSeveralStreams) {
+            fields.put("table", table.name());
+        }
         EncodedRecords.appendRecord(buffers.openWriters()[0], ByteSlice.ofUtf8(query.name()), JSON.encodeValue(fields));
         buffers.addRowCount(0, 1);
         buffers.finishAppending();
