@@ -49,6 +49,8 @@ class ForeignSyntaxTest {
             SELECT i FROM events ^FINAL | 0A000 | remove the clause
             SELECT i FROM events ^EMIT CHANGES | 0A000 | remove the clause
             SELECT i FROM events ^TABLESAMPLE BERNOULLI (10) | 0A000 | remove the clause
+            SELECT t ^AT TIME ZONE 'Asia/Tokyo' FROM events | 0A000 | FROM_UTC_TIMESTAMP
+            SELECT s NOT ^RLIKE 'a' FROM events | 0A000 | REGEXP_LIKE
             SELECT i ^ISNULL FROM events | 0A000 | IS NULL
             SELECT ABS(i) ^NOTNULL, l FROM events | 0A000 | IS NOT NULL
             SELECT i * 1^_000 FROM events | 42601 | separators

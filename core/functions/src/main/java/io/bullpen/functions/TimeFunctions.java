@@ -4,16 +4,22 @@ import static io.bullpen.functions.FunctionDefinition.defineFunction;
 import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
 import io.bullpen.data.Decimals;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalField;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
-/** Functions of UTC timestamps. The timestamp is the last argument. */
+/** Functions of UTC timestamps. */
 public final class TimeFunctions {
     private static final long MILLISECOND_NANOS = 1_000_000;
     private static final long SECOND_NANOS = 1000 * MILLISECOND_NANOS;
@@ -49,7 +55,26 @@ public final class TimeFunctions {
             .withResultType(arguments -> SqlType.ofTimestamp(arguments.getLast().getInteger()))
             .buildWithKernel(call -> createEpochConversion(call.type().getResolutionNanos()));
 
+    /** Takes a timestamp and then a time zone. Yields the wall-clock time of that zone. */
+    public static final FunctionDefinition FROM_UTC_TIMESTAMP = defineFunction("FROM_UTC_TIMESTAMP")
+            .withParameters(TIMESTAMP, new Parameter.StringLiteral())
+            .withResultType(arguments ->
+                    SqlType.ofTimestamp(Math.max(0, arguments.getFirst().type().precision())))
+            .buildWithKernel(call ->
+                    new ZoneConversion(parseZone(call.getArgument(1).getText()).getRules()));
+
     private TimeFunctions() {}
+
+    public static ZoneId parseZone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException _) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "time zone '%s' does not exist; use an IANA name in its exact case, such as 'America/New_York'"
+                            .formatted(name));
+        }
+    }
 
     private static StrictKernel createEpochConversion(long unitNanos) {
         return (arguments, row, result) -> storeProduct(arguments[0].getWords()[row], unitNanos, result, row);
@@ -120,5 +145,29 @@ public final class TimeFunctions {
 
     private static LocalDate toDate(long nanos) {
         return LocalDate.ofEpochDay(Math.floorDiv(nanos, DAY_NANOS));
+    }
+
+    /** Adds the offset of a zone, which it looks up once for consecutive rows in the same second. */
+    private static final class ZoneConversion implements StrictKernel {
+        private final ZoneRules rules;
+        private long cachedSecond = Long.MIN_VALUE;
+        private long offsetNanos;
+
+        ZoneConversion(ZoneRules rules) {
+            this.rules = rules;
+        }
+
+        @Override
+        public void computeRow(Vector[] arguments, int row, Vector result) {
+            long nanos = arguments[0].getWords()[row];
+            long second = Math.floorDiv(nanos, SECOND_NANOS);
+            if (second != cachedSecond) {
+                cachedSecond = second;
+                offsetNanos = rules.getOffset(Instant.ofEpochSecond(second)).getTotalSeconds() * SECOND_NANOS;
+            }
+            long sum = nanos + offsetNanos;
+            // Operands with equal signs give that sign to the exact sum. No others can overflow.
+            Decimals.storeChecked(((nanos ^ offsetNanos) < 0 ? sum : nanos) >> 63, sum, result, row);
+        }
     }
 }

@@ -175,7 +175,8 @@ class ReplayEquivalenceTest extends SessionFixture {
                     String value = "{\"symbol\":\"%s\",\"ts\":%d,\"bits\":%d}".formatted(symbol, epochMillis, bit);
                     topics.appendRecord(
                             new LogPartition(stream, partition), epochMillis, null, ByteSlice.ofUtf8(value), Map.of());
-                    var row = EventRow.ofSource(toNanos(millis), partition, offset, new Object[] {symbol, toNanos(millis), bit});
+                    var row = EventRow.ofSource(
+                            toNanos(millis), partition, offset, new Object[] {symbol, toNanos(millis), bit});
                     records.add(new SourceRecord(stream, row, bit, millis < maxMillis));
                     if (millis < maxMillis) {
                         commitLateRecord(stream, partition, offset, millis);

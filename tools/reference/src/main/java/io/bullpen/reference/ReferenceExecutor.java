@@ -107,7 +107,8 @@ public record ReferenceExecutor(
         }
         for (RemovedRow removed : output.removedRows()) {
             EventRow row = removed.row();
-            result.errors().add(new RowError(row.timeNanos(), row.table(), row.partition(), row.offset(), removed.error()));
+            result.errors()
+                    .add(new RowError(row.timeNanos(), row.table(), row.partition(), row.offset(), removed.error()));
         }
     }
 }

@@ -34,6 +34,8 @@ class JoinSemanticsTest {
             ASOF      | t.ts > q.ts TOLERANCE INTERVAL '5' SECOND                          | 2 10, 5 30
             ASOF      | t.ts >= q.ts AND q.price < 30                                      | 2 20, 5 20
             ASOF LEFT | t.ts >= q.ts TOLERANCE INTERVAL '4.999' SECOND                     | 1 null, 2 30, 3 null, 4 null, 5 null
+            ASOF LEFT | t.ts >= q.ts AND t.price > 2                                       | 1 null, 2 null, 3 null, 4 null, 5 30
+            ASOF      | t.ts >= q.ts AND 1 = 1                                             | 2 30, 5 30
             LEFT ASOF | t.ts + INTERVAL '2' SECOND >= q.ts                                 | 1 30, 2 30, 3 50, 4 null, 5 30
             INNER     | q.ts BETWEEN t.ts - INTERVAL '1' SECOND AND t.ts + INTERVAL '2' SECOND | 1 10, 1 20, 1 30, 2 10, 2 20, 2 30, 3 50
             INNER     | q.ts > t.ts AND q.ts < t.ts + INTERVAL '2' SECOND                  | 1 10
@@ -59,6 +61,14 @@ class JoinSemanticsTest {
     }
 
     @Test
+    void boundsTheTimeInTheUsingClauseOfAnAsOfJoin() {
+        String sql = "SELECT t.price, q.price FROM trades t %s JOIN quotes q USING (symbol, ts)";
+
+        assertThat(formatRows(createExecutor(sql.formatted("ASOF")))).isEqualTo("2 30, 5 30");
+        assertThat(formatRows(createExecutor(sql.formatted("INNER")))).isEqualTo("2 20, 2 30");
+    }
+
+    @Test
     void ignoresRightRowsBeforeTheStart() {
         assertThat(formatRows(createJoin("ASOF LEFT", "t.ts >= q.ts").withStart(4 * NANOS_PER_SECOND)))
                 .isEqualTo("5 null");
@@ -71,8 +81,8 @@ class JoinSemanticsTest {
 
         assertThat(formatRows(executor)).isEqualTo("2 null, 3 null, 4 null, 5 null");
         assertThat(executor.executeRows(ROWS).errors())
-                .containsExactly(
-                        new ReferenceExecutor.RowError(2 * NANOS_PER_SECOND, -1, -1, EvaluationError.DIVISION_BY_ZERO));
+                .containsExactly(new ReferenceExecutor.RowError(
+                        2 * NANOS_PER_SECOND, null, -1, -1, EvaluationError.DIVISION_BY_ZERO));
     }
 
     @Test

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * {@code open} and {@code value}. Type names become quoted identifiers, {@code x::t} becomes a CAST, and an interval
  * becomes a call of {@link #INTERVAL_FUNCTION} on its nanoseconds. {@code DISTINCT ON (keys)} becomes a first select
  * item that calls {@link #DISTINCT_ON_FUNCTION}. The keywords of an ASOF join get the token ASOF, and its TOLERANCE becomes
- * an equality with {@link #TOLERANCE_NAME} in its condition.
+ * an equality with {@link #TOLERANCE_NAME} in its condition. {@code IGNORE NULLS} within a call moves after it.
  */
 final class DialectRewriter {
     static final String INTERVAL_FUNCTION = "$interval";
@@ -133,6 +133,9 @@ final class DialectRewriter {
             }
         } else if (word.matches("tolerance") && followsOperand() && next.matches("interval")) {
             lines.add(new Line("AND " + SqlScript.quoteIdentifier(TOLERANCE_NAME) + " =", word));
+        } else if ((word.matches("ignore") || word.matches("respect")) && cursor.tryConsume("nulls", ")")) {
+            normalizeSymbol(next, cursor.peekToken(-1));
+            lines.add(new Line(word.value() + " nulls", word));
         } else if (word.matches("as") && isInCall("try_cast")) {
             lines.add(new Line(", " + readTypeName(), word));
         } else if (word.matches("in") && isInCall("position")) {

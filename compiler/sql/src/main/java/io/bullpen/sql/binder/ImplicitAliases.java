@@ -18,6 +18,7 @@ final class ImplicitAliases {
     private static final Set<String> JOIN_MODIFIERS = splitWords("""
             anti any array asof broadcast exception exclusion global hash horizon interval last local lookup loop lt
             merge nearest only paste positional remote semi shuffle splice straight temporal""");
+    private static final Set<String> PATTERN_OPERATORS = Set.of("regexp", "rlike", "similar");
     private static final Set<String> TABLE_CLAUSES = splitWords("""
             changes cluster connect distribute emit final holdlock into match_condition match_recognize minus nolock
             pivot prewhere sample settings straight_join tablesample unpivot""");
@@ -49,6 +50,14 @@ final class ImplicitAliases {
         }
         if (followsOperand && (word.matches("isnull") || word.matches("notnull"))) {
             throw createUnsupportedError(word, "use IS NULL or IS NOT NULL");
+        }
+        if (followsOperand && word.matches("at") && next.matches("time")) {
+            throw createUnsupportedError(word, "use FROM_UTC_TIMESTAMP(time, 'zone')");
+        }
+        if ((followsOperand || previous.matches("not"))
+                && isAmong(word, PATTERN_OPERATORS)
+                && (next.matches("to") || next.kind() == Token.Kind.STRING)) {
+            throw createUnsupportedError(word, "use REGEXP_LIKE(string, pattern)");
         }
         boolean endsSelectItem = next.matches(",") || next.matches("from");
         if (endsSelectItem || qualifiers.contains(word.value())) {

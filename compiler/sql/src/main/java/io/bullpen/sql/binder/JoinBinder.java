@@ -82,11 +82,7 @@ final class JoinBinder {
                 tableColumns.stream().map(ColumnReference::name).toList();
         Relation joined = input.withNode(new LookupJoinNode(input.node(), table, keys, columnNames, outer))
                 .withScope(scope);
-        if (residuals.isEmpty()) {
-            return joined;
-        }
-        Expression residual = Expressions.combineConjuncts(residuals);
-        return outer ? joined.withScope(guardTableFields(scope, residual)) : joined.withFilter(residual);
+        return applyResiduals(joined, residuals, outer, tableColumns);
     }
 
     private NameScope bindOn(SqlNode condition) {
@@ -173,16 +169,24 @@ final class JoinBinder {
         return Conditions.buildBetween(value, Literal.of(minimum, type), Literal.of(maximum, type));
     }
 
-    /** A row matches at most once, so a failed residual of an outer join only makes the table's columns NULL. */
-    private NameScope guardTableFields(NameScope scope, Expression residual) {
-        return new NameScope(scope.fields().stream()
-                .map(field -> tableColumns.contains(field.expression())
-                        ? new NameScope.Field(
+    /** If {@code outer}, a row must match at most once, so that a failed residual only makes {@code rightColumns} NULL. */
+    static Relation applyResiduals(
+            Relation joined, List<Expression> residuals, boolean outer, Set<ColumnReference> rightColumns) {
+        if (residuals.isEmpty()) {
+            return joined;
+        }
+        Expression residual = Expressions.combineConjuncts(residuals);
+        if (!outer) {
+            return joined.withFilter(residual);
+        }
+        return joined.withScope(new NameScope(joined.scope().fields().stream()
+                .map(field -> Collections.disjoint(rightColumns, Expressions.collectColumns(field.expression()))
+                        ? field
+                        : new NameScope.Field(
                                 field.table(),
                                 field.name(),
                                 Conditions.buildGuard(residual, field.expression()),
-                                field.hidden())
-                        : field)
-                .toList());
+                                field.hidden()))
+                .toList()));
     }
 }

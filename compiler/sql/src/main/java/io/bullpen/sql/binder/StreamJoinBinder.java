@@ -16,6 +16,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.StreamJoinNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -59,8 +60,12 @@ final class StreamJoinBinder {
             return !read.isEmpty() && scope().collectColumns().containsAll(read);
         }
 
+        boolean affectsValue(Expression expression) {
+            return !Collections.disjoint(scope().collectColumns(), Expressions.collectColumns(expression));
+        }
+
         String describeTime() {
-            return scope().findName(renamed.eventTime()).orElse("event_time");
+            return scope().findName(renamed.eventTime()).orElse(renamed.window() == null ? "event_time" : "window_end");
         }
     }
 
@@ -131,11 +136,7 @@ final class StreamJoinBinder {
     private Relation bindConditions(@Nullable SqlNode where) {
         NameScope scope = left.scope().appendFields(right.scope().fields());
         if (join.getCondition() instanceof SqlNodeList names) {
-            scope = JoinBinder.bindUsing(
-                    left.scope(),
-                    right.scope(),
-                    names,
-                    (first, second) -> addCondition(Conditions.buildComparison(ScalarFunction.EQUAL, first, second)));
+            scope = JoinBinder.bindUsing(left.scope(), right.scope(), names, this::addUsingColumn);
         } else if (join.getCondition() != null) {
             bindOn(join.getCondition(), new ExpressionBinder(context, scope));
         }
@@ -143,6 +144,16 @@ final class StreamJoinBinder {
             bindWhere(where, new ExpressionBinder(context, scope));
         }
         return buildRelation(scope, bindRange());
+    }
+
+    /** As in DuckDB and ClickHouse, the time in the USING clause of an ASOF join is an upper bound. */
+    private void addUsingColumn(Expression leftColumn, Expression rightColumn) {
+        boolean isBound = asOf
+                && bounds.tryAddBound(
+                        Conditions.buildComparison(ScalarFunction.GREATER_OR_EQUAL, leftColumn, rightColumn));
+        if (!isBound) {
+            addCondition(Conditions.buildComparison(ScalarFunction.EQUAL, leftColumn, rightColumn));
+        }
     }
 
     private void bindOn(SqlNode condition, ExpressionBinder binder) {
@@ -239,10 +250,10 @@ final class StreamJoinBinder {
     private Relation buildRelation(NameScope scope, JoinRange range) {
         LogicalNode rightRows = buildInput(right, rightKeys, takeFilters(right));
         LogicalNode leftRows = buildInput(left, leftKeys, outer ? List.of() : takeFilters(left));
-        if (asOf && !residuals.isEmpty()) {
+        if (asOf && residuals.stream().anyMatch(right::affectsValue)) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "an ASOF JOIN compares its inputs only by equal keys and by their event times; move other conditions to WHERE");
+                    "an ASOF JOIN compares its inputs only by equal keys and by their event times; move other conditions to WHERE, which tests the last match alone");
         }
         Expression residual = Expressions.combineConjuncts(residuals);
         var node = new StreamJoinNode(
@@ -251,12 +262,13 @@ final class StreamJoinBinder {
                 List.copyOf(leftKeys),
                 List.copyOf(rightKeys),
                 range,
-                outer ? residual : Literals.TRUE,
+                outer && !asOf ? residual : Literals.TRUE,
                 outer);
-        return deriveEventTime(range)
-                .withNode(node)
-                .withScope(scope)
-                .withFilter(outer || residuals.isEmpty() ? null : residual);
+        Relation joined = deriveEventTime(range).withNode(node).withScope(scope);
+        return outer && !asOf
+                ? joined
+                : JoinBinder.applyResiduals(
+                        joined, residuals, outer, right.scope().collectColumns());
     }
 
     /** Removes and returns the residual conditions that read only {@code input}. */

@@ -3,13 +3,12 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.sql.lexer.Timestamps;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -247,15 +246,8 @@ final class WindowTableBinder {
             throw createSignatureError();
         }
         String name = literal.getValueAs(String.class);
-        try {
-            return ZoneId.of(name).getId();
-        } catch (DateTimeException _) {
-            throw context.createError(
-                    argument,
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "time zone '%s' does not exist; use an IANA name in its exact case, such as 'America/New_York'"
-                            .formatted(name));
-        }
+        return context.locateErrors(
+                argument, () -> TimeFunctions.parseZone(name).getId());
     }
 
     private long bindLength(String parameter, long minimumNanos) {

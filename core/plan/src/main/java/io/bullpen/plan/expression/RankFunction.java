@@ -2,7 +2,9 @@ package io.bullpen.plan.expression;
 
 import io.bullpen.data.Stored;
 import io.bullpen.data.StoredEnums;
+import io.bullpen.data.TypeKind;
 import java.util.Arrays;
+import java.util.List;
 
 /** The ways to number sorted rows from 1. Rows with equal sort keys are <em>peers</em>. */
 public enum RankFunction {
@@ -24,5 +26,13 @@ public enum RankFunction {
         return this == ROW_NUMBER
                 ? rowNumber
                 : new ColumnReference(rowNumber.name() + "#" + StoredEnums.getName(this), rowNumber.type());
+    }
+
+    /** Returns true if source rows that tie in {@code order} are numbered in reverse event order. */
+    public boolean ranksLatestFirst(List<SortKey> order) {
+        return this == ROW_NUMBER
+                && !order.isEmpty()
+                && order.getLast().descending()
+                && order.getLast().expression().type().kind() == TypeKind.TIMESTAMP;
     }
 }

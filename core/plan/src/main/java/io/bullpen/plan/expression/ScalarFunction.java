@@ -137,6 +137,8 @@ public enum ScalarFunction {
     EXTRACT(TimeFunctions.EXTRACT),
     @Stored("DATE_TRUNC")
     DATE_TRUNC(TimeFunctions.DATE_TRUNC),
+    @Stored("FROM_UTC_TIMESTAMP")
+    FROM_UTC_TIMESTAMP(TimeFunctions.FROM_UTC_TIMESTAMP),
     @Stored("TO_TIMESTAMP_LTZ")
     TO_TIMESTAMP_LTZ(TimeFunctions.TO_TIMESTAMP_LTZ),
     @Stored("TIMESTAMP_DIFF")

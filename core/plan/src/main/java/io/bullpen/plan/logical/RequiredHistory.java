@@ -1,8 +1,7 @@
 package io.bullpen.plan.logical;
 
-import static io.bullpen.data.SaturatingMath.addSaturated;
-
 import io.bullpen.data.SaturatingMath;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -13,14 +12,19 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.table.StreamTable;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Bounds how far back in event time the rows lie on which a result depends. */
 public final class RequiredHistory {
     public static final long UNBOUNDED = Long.MAX_VALUE;
+
+    private static final long MAX_ZONE_OFFSET_NANOS = TimeUnit.SECONDS.toNanos(ZoneOffset.MAX.getTotalSeconds());
 
     /** The longest interval whose times DATE_TRUNC maps to one value. */
     private static final Map<String, Duration> DURATIONS_BY_UNIT = Map.of(
@@ -32,6 +36,30 @@ public final class RequiredHistory {
             "MINUTE", Duration.ofMinutes(1),
             "SECOND", Duration.ofSeconds(1),
             "MILLISECOND", Duration.ofMillis(1));
+
+    /** Bounds the event time of a row minus a value of that row. */
+    private record Age(Duration min, Duration max) {
+        static final Age ZERO = new Age(Duration.ZERO, Duration.ZERO);
+        static final Age UNKNOWN = ZERO.extendMax(UNBOUNDED);
+        static final Age WINDOW_END = ZERO.addNanos(-1);
+
+        Age addNanos(long nanos) {
+            return new Age(min.plusNanos(nanos), max.plusNanos(nanos));
+        }
+
+        Age extendMax(long nanos) {
+            return new Age(min, max.plusNanos(nanos));
+        }
+
+        Age uniteWith(Age other) {
+            return new Age(Collections.min(List.of(min, other.min)), Collections.max(List.of(max, other.max)));
+        }
+
+        /** Bounds the difference between the event times of rows with equal values. The conversion saturates. */
+        long getSpanNanos() {
+            return TimeUnit.NANOSECONDS.convert(max.minus(min));
+        }
+    }
 
     private RequiredHistory() {}
 
@@ -48,7 +76,7 @@ public final class RequiredHistory {
     /** Bounds the time from the first row of a key of {@code over} to its last. */
     public static long boundKeyLifetime(OverNode over) {
         return over.keys().stream()
-                .mapToLong(key -> boundSpan(key, over.input()))
+                .mapToLong(key -> boundAge(key, over.input()).getSpanNanos())
                 .reduce(UNBOUNDED, Math::min);
     }
 
@@ -82,51 +110,75 @@ public final class RequiredHistory {
         };
     }
 
-    /** Bounds the difference between the event times of rows of {@code input} with equal values of {@code key}. */
-    private static long boundSpan(Expression key, LogicalNode input) {
+    private static Age boundAge(Expression key, LogicalNode input) {
         if (key instanceof ColumnReference column) {
-            return boundColumnSpan(column.name(), input);
+            return boundColumnAge(column.name(), input);
         }
         if (!(key instanceof Call(ScalarFunction function, List<Expression> arguments, var _))) {
-            return UNBOUNDED;
+            return Age.UNKNOWN;
         }
-        if (function == ScalarFunction.DATE_TRUNC) {
-            return findUnitDuration(arguments.getFirst())
-                    .map(unit -> addSaturated(unit.toNanos(), boundSpan(arguments.getLast(), input)))
-                    .orElse(UNBOUNDED);
-        }
-        boolean shifted = (function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
-                && arguments.getLast() instanceof Literal interval
-                && interval.text() != null;
-        return shifted ? boundSpan(arguments.getFirst(), input) : UNBOUNDED;
+        return switch (function) {
+            case DATE_TRUNC ->
+                findUnitDuration(arguments.getFirst())
+                        .map(unit -> boundAge(arguments.getLast(), input).extendMax(unit.toNanos()))
+                        .orElse(Age.UNKNOWN);
+            case ADD, SUBTRACT ->
+                arguments.getLast() instanceof Literal interval && interval.toValue() instanceof Long nanos
+                        ? boundAge(arguments.getFirst(), input)
+                                .addNanos(function == ScalarFunction.ADD ? -nanos : nanos)
+                        : Age.UNKNOWN;
+            case CAST ->
+                key.type().kind() == TypeKind.TIMESTAMP
+                        ? boundAge(arguments.getFirst(), input)
+                                .extendMax(key.type().getResolutionNanos())
+                        : Age.UNKNOWN;
+            case FROM_UTC_TIMESTAMP ->
+                boundAge(arguments.getFirst(), input)
+                        .addNanos(-MAX_ZONE_OFFSET_NANOS)
+                        .extendMax(2 * MAX_ZONE_OFFSET_NANOS);
+            default -> Age.UNKNOWN;
+        };
     }
 
-    private static long boundColumnSpan(String name, LogicalNode node) {
+    private static Age boundColumnAge(String name, LogicalNode node) {
         return switch (node) {
             case ScanNode(StreamTable table) ->
-                table.columns().get(table.timeColumnIndex()).name().equals(name) ? 0 : UNBOUNDED;
+                table.columns().get(table.timeColumnIndex()).name().equals(name) ? Age.ZERO : Age.UNKNOWN;
             case ProjectNode project ->
                 project.columns().stream()
                         .filter(column -> column.name().equals(name))
-                        .mapToLong(column -> boundSpan(column.expression(), project.input()))
+                        .map(column -> boundAge(column.expression(), project.input()))
                         .findFirst()
-                        .orElse(UNBOUNDED);
+                        .orElse(Age.UNKNOWN);
             case WindowAggregateNode aggregate ->
                 aggregate.windowStart().name().equals(name)
                                 || aggregate.windowEnd().name().equals(name)
-                        ? new WindowGrid(aggregate.window()).computeMaxLengthNanos()
-                        : UNBOUNDED;
-            case SessionAggregateNode sessions -> sessions.windowEnd().name().equals(name) ? 0 : UNBOUNDED;
-            case RowTopNNode topN ->
-                addSaturated(
-                        new WindowGrid(topN.window()).computeMaxLengthNanos(),
-                        topN.windowStart().name().equals(name)
-                                        || topN.windowEnd().name().equals(name)
-                                ? 0
-                                : boundColumnSpan(name, topN.input()));
-            case UnionNode _, StreamJoinNode _ -> UNBOUNDED;
+                        ? Age.WINDOW_END.extendMax(new WindowGrid(aggregate.window()).computeMaxLengthNanos())
+                        : Age.UNKNOWN;
+            case SessionAggregateNode sessions ->
+                sessions.windowEnd().name().equals(name) ? Age.WINDOW_END : Age.UNKNOWN;
+            case RowTopNNode topN -> {
+                boolean isBound = topN.windowStart().name().equals(name)
+                        || topN.windowEnd().name().equals(name);
+                Age age = isBound ? Age.WINDOW_END : boundColumnAge(name, topN.input());
+                yield age.extendMax(new WindowGrid(topN.window()).computeMaxLengthNanos());
+            }
+            case UnionNode union ->
+                union.inputs().stream()
+                        .map(input -> boundColumnAge(name, input))
+                        .reduce(Age::uniteWith)
+                        .orElseThrow();
+            case StreamJoinNode join -> boundJoinedAge(name, join);
             case FilterNode _, LookupJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
-                boundColumnSpan(name, node.getInputs().getFirst());
+                boundColumnAge(name, node.getInputs().getFirst());
         };
+    }
+
+    /** A right column of an outer join can be NULL at any time. */
+    private static Age boundJoinedAge(String name, StreamJoinNode join) {
+        Age left = boundColumnAge(name, join.left()).extendMax(join.range().getDelayNanos());
+        return join.outer() || left.getSpanNanos() != UNBOUNDED
+                ? left
+                : boundColumnAge(name, join.right()).extendMax(join.range().getRetentionNanos());
     }
 }

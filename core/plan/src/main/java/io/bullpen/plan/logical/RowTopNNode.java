@@ -11,7 +11,8 @@ import java.util.List;
 
 /**
  * Ranks the input rows of each window as {@link WindowTopNNode} ranks window results, and appends the window's bounds and the rank.
- * These rows are window results, which the rank orders within a key.
+ * These rows are window results, which the rank orders within a key. Ties are in event order, or in its reverse if
+ * {@link RankFunction#ranksLatestFirst}.
  *
  * @param columns the input columns that later nodes may read
  */

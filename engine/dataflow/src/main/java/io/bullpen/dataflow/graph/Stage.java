@@ -2,7 +2,6 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.state.StateFileWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import java.util.function.Consumer;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.Step;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The operators that run between two rounds of messages. */
@@ -25,7 +25,8 @@ final class Stage {
     private @Nullable Step currentStep;
     private int finishedCount;
 
-    private record Actions(Consumer<Step> beginAction, Runnable finishAction, long idleEndNanos) implements StepListener {
+    private record Actions(Consumer<Step> beginAction, Runnable finishAction, long idleEndNanos)
+            implements StepListener {
         @Override
         public void beginStep(Step step) {
             beginAction.accept(step);

@@ -79,12 +79,12 @@ final class CollectedOutput {
         boolean sourceRow = error.partition() >= 0;
         return """
                 {"query":"%s","query_id":%d,"reason":"%s","event_time":"%s","partition":%s,"offset":%s%s}""".formatted(
-                        query.name(),
-                        query.id(),
-                        error.error().getReason(),
-                        Instant.EPOCH.plusNanos(error.timeNanos()),
-                        sourceRow ? error.partition() : null,
-                        sourceRow ? error.offset() : null,
- sourceRow && query.plan().getStreams().size() > 1 ? ",\"table\":\"%s\"".formatted(error.table()) : "");
+                query.name(),
+                query.id(),
+                error.error().getReason(),
+                Instant.EPOCH.plusNanos(error.timeNanos()),
+                sourceRow ? error.partition() : null,
+                sourceRow ? error.offset() : null,
+                sourceRow && query.plan().getStreams().size() > 1 ? ",\"table\":\"%s\"".formatted(error.table()) : "");
     }
 }

@@ -55,6 +55,26 @@ class WindowExamplesTest {
     }
 
     @Test
+    void ranksTheLastRowFirstInDescendingTime() {
+        addRows("a 1 0.1, a 2 0.5, a 3 0.5");
+        String query = """
+                SELECT v FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND)
+                QUALIFY ROW_NUMBER() OVER (PARTITION BY k, window_start ORDER BY %s DESC) <= 2
+                """;
+
+        assertResults(query.formatted("t"), "3, 2");
+        assertResults(query.formatted("FLOOR(t TO DAY)"), "3, 2");
+    }
+
+    @Test
+    void ignoresNullsInBothSpellings() {
+        addRows("a 1 0, a 0 1, a 3 2");
+        assertResults(
+                "SELECT LAG(NULLIF(v, 0) IGNORE NULLS) OVER w, LAG(NULLIF(v, 0)) IGNORE NULLS OVER w FROM events WINDOW w AS (ORDER BY t)",
+                "null null, 1 1, 1 1");
+    }
+
+    @Test
     void resetsAtTheNewYorkOpenInWinterAndInSummer() {
         for (String time : List.of("03-07T14:29", "03-07T14:30", "03-08T13:29", "03-08T13:30", "03-09T13:30")) {
             rows.add(List.of(
@@ -71,6 +91,11 @@ class WindowExamplesTest {
                 query.formatted(", TIME_ZONE => 'America/New_York'"),
                 "06 14:30 1, 07 14:30 6, 08 13:30 8, 09 13:30 16");
         assertResults(query.formatted(""), "07 09:30 3, 08 09:30 12, 09 09:30 16");
+        assertResults("""
+                SELECT DATE_FORMAT(local_time, 'HH:mm'),
+                  SUM(v) OVER (PARTITION BY CAST(local_time - INTERVAL '9:30' HOUR TO MINUTE AS DATE) ORDER BY t)
+                FROM (SELECT *, FROM_UTC_TIMESTAMP(t, 'America/New_York') AS local_time FROM events)
+                """, "09:29 1, 09:30 2, 09:29 6, 09:30 8, 09:30 16");
     }
 
     @Test

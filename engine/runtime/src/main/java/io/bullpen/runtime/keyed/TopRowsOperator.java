@@ -55,8 +55,9 @@ final class TopRowsOperator extends WholeKeyOperator {
 
     TopRowsOperator(TopRows plan, InputBinder input, BatchConsumer downstream) {
         List<SortKey> totalOrder = new ArrayList<>(plan.order());
-        totalOrder.add(SortKey.ofAscending(PhysicalOperator.TIME));
-        totalOrder.add(SortKey.ofAscending(PhysicalOperator.SEQUENCE));
+        boolean latestFirst = plan.function().ranksLatestFirst(plan.order());
+        totalOrder.add(new SortKey(PhysicalOperator.TIME, latestFirst, true));
+        totalOrder.add(new SortKey(PhysicalOperator.SEQUENCE, latestFirst, true));
         List<Expression> sortValues =
                 totalOrder.stream().map(SortKey::expression).toList();
         List<ColumnReference> columns = new ArrayList<>(List.of(createWordColumn("$pane")));

@@ -1,11 +1,11 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.runtime.Step;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.TimeRanges;
 import io.bullpen.runtime.over.key.KeyChanges;
@@ -101,7 +101,9 @@ final class OverState {
 
     /** Returns the keys that can affect a later result, in ascending order. The plan's retention must be bounded. */
     int[] listLiveKeys() {
-        return timeouts != null ? timeouts.listLiveKeys() : Objects.requireNonNull(times).listLiveKeys();
+        return timeouts != null
+                ? timeouts.listLiveKeys()
+                : Objects.requireNonNull(times).listLiveKeys();
     }
 
     void compactDictionaries() {

@@ -1,17 +1,15 @@
 package io.bullpen.runtime.over;
 
-import java.util.stream.IntStream;
-import io.bullpen.runtime.Step;
-import io.bullpen.runtime.BatchScope;
-import java.util.function.Function;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.KeyRuns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,7 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Lets several tasks compute the time slices of a key in parallel, by a prefix scan over three stages of each step.
@@ -155,7 +155,9 @@ public final class SliceBoundaries {
         OverState retained = combinedEviction.evictExpiredKeys(combined);
         if (!retained.equals(combined)) {
             IntSet liveKeyIds = IntSet.of(combined.listLiveKeys());
-            int[] expiredKeyIds = IntStream.range(0, combined.keys.size()).filter(keyId -> !liveKeyIds.contains(keyId)).toArray();
+            int[] expiredKeyIds = IntStream.range(0, combined.keys.size())
+                    .filter(keyId -> !liveKeyIds.contains(keyId))
+                    .toArray();
             combined.clearStates(expiredKeyIds);
             changedKeyIds.addAll(IntArrayList.wrap(expiredKeyIds));
         }

@@ -2,21 +2,21 @@ package io.bullpen.runtime.over;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.data.Vector;
-import java.util.Collections;
-import io.bullpen.runtime.StageChannel;
-import io.bullpen.runtime.StageLink;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.OperatorHarness;
+import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -42,8 +42,7 @@ class KeyTimeoutTest {
             }
 
             assertThat(runStep(harness, time, rows).getLast()).containsExactly(time < TIMEOUT_NANOS ? 1L : 2L);
-            assertThat(harness.getOperator().listKeys().size())
-                    .isLessThan(KeyEviction.MIN_KEY_COUNT + keysPerStep * 2);
+            assertThat(harness.getOperator().listKeys().size()).isLessThan(KeyEviction.MIN_KEY_COUNT + keysPerStep * 2);
 
             ByteWriter snapshot = new ByteWriter();
             harness.getOperator().writeSnapshot(snapshot);

@@ -1,9 +1,9 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SideOutputOwnership;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -77,7 +77,8 @@ public final class SideOutputMover {
 
     /** Removes {@code pass}, but first records the gap that its failure leaves. */
     private CompletableFuture<Catalog> finishPass(DataflowEntry pass, String table) {
-        SourceGap gap = SourceGap.ofSideOutputs(table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()));
+        SourceGap gap =
+                SourceGap.ofSideOutputs(table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()));
         return pass.error() == null || control.getCatalog().gaps().contains(gap)
                 ? control.removeDataflow(pass.id(), _ -> true)
                 : control.updateCatalog(

@@ -97,7 +97,8 @@ public final class ObjectDescription {
                         .formatted(table.columns().get(table.timeColumnIndex()).name(), latenessSeconds));
         for (SourceGap gap : catalog.listGaps(table.name())) {
             String extent = gap.affectsResults()
-                    ? "from %s to %s".formatted(
+                    ? "from %s to %s"
+                            .formatted(
                                     StatusViews.formatTime(gap.startNanos(), "the beginning"),
                                     StatusViews.formatTime(gap.endNanos(), "the beginning"))
                     : "in the late and rejected records";

@@ -43,7 +43,12 @@ public final class Auditor {
                         .formatted(dataflow.id(), String.join(" and ", dataflow.listTables()), dataflow.error())));
         catalog.gaps()
                 .forEach(gap -> warnings.add("%s has a gap%s: %s"
-                        .formatted(gap.table(), gap.affectsResults() ? ", before which its side outputs are not audited" : " in its side outputs", gap.cause())));
+                        .formatted(
+                                gap.table(),
+                                gap.affectsResults()
+                                        ? ", before which its side outputs are not audited"
+                                        : " in its side outputs",
+                                gap.cause())));
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(

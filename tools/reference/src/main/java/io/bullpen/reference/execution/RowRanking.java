@@ -14,12 +14,14 @@ final class RowRanking implements RowOperator {
     private final GroupRanking ranking;
     private final WindowCalendar calendar;
     private final long queryStartNanos;
+    private final boolean latestFirst;
     private final NavigableMap<WindowCalendar.Bounds, List<KeyedInput.Entry>> entriesByWindow =
             new TreeMap<>(Comparator.comparingLong(WindowCalendar.Bounds::endNanos));
 
     RowRanking(RowTopNNode node, Interpreter interpreter, long queryStartNanos) {
         this.queryStartNanos = queryStartNanos;
         ranking = new GroupRanking(node, interpreter);
+        latestFirst = node.function().ranksLatestFirst(node.order());
         calendar = new WindowCalendar(node.window());
     }
 
@@ -33,7 +35,8 @@ final class RowRanking implements RowOperator {
         calendar.groupBySlide(ranking.evaluateRows(rows, output))
                 .forEach((slideStartNanos, entries) -> calendar.listWindows(slideStartNanos).stream()
                         .filter(window -> window.startNanos() >= queryStartNanos)
-                        .forEach(window -> entriesByWindow.merge(window, entries, this::selectBest)));
+                        .forEach(window -> entriesByWindow.merge(
+                                window, latestFirst ? entries.reversed() : entries, this::selectBest)));
         while (!entriesByWindow.isEmpty() && entriesByWindow.firstKey().endNanos() <= watermarkNanos) {
             WindowCalendar.Bounds window = entriesByWindow.firstKey();
             ranking.rankEntries(
@@ -48,7 +51,8 @@ final class RowRanking implements RowOperator {
 
     private List<KeyedInput.Entry> selectBest(List<KeyedInput.Entry> earlier, List<KeyedInput.Entry> later) {
         List<KeyedInput.Entry> best = new ArrayList<>();
-        ranking.rankEntries(Stream.concat(earlier.stream(), later.stream()).toList(), (entry, _) -> best.add(entry));
+        Stream<List<KeyedInput.Entry>> parts = latestFirst ? Stream.of(later, earlier) : Stream.of(earlier, later);
+        ranking.rankEntries(parts.flatMap(List::stream).toList(), (entry, _) -> best.add(entry));
         return best;
     }
 }

@@ -99,6 +99,7 @@ final class StrictFunctions {
                 defineRegex(call, (regex, values) -> regex.replaceMatches((String) values[0], (String) values[2]));
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
+            case FROM_UTC_TIMESTAMP -> values -> TimeValues.convertToZone((Long) values[0], (String) values[1]);
             case TO_TIMESTAMP_LTZ ->
                 values -> ExactNumbers.fitToType(
                         ExactNumbers.toExact(values[0]).movePointRight(9 - type.precision()), SqlType.BIGINT);

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
@@ -111,6 +112,16 @@ public final class TimeValues {
         BigDecimal millis =
                 BigDecimal.valueOf(truncated.toInstant(ZoneOffset.UTC).toEpochMilli());
         return ExactNumbers.fitToType(millis.movePointRight(6), SqlType.BIGINT);
+    }
+
+    static Object convertToZone(long nanos, String zone) {
+        Instant local =
+                LocalDateTime.ofInstant(toInstant(nanos), ZoneId.of(zone)).toInstant(ZoneOffset.UTC);
+        try {
+            return Math.addExact(nanos, ChronoUnit.NANOS.between(toInstant(nanos), local));
+        } catch (ArithmeticException _) {
+            return EvaluationError.OVERFLOW;
+        }
     }
 
     private static LocalDateTime toDateTime(long nanos) {

@@ -37,7 +37,9 @@ public record RecordedGaps(Catalog catalog) {
 
     /** Returns the offset of a source partition from which all side outputs follow the last gap. */
     public long findFirstCoveredOffset(String table, int partition) {
-        List<SourceGap> gaps = catalog.listGaps(table).stream().filter(SourceGap::affectsResults).toList();
+        List<SourceGap> gaps = catalog.listGaps(table).stream()
+                .filter(SourceGap::affectsResults)
+                .toList();
         return gaps.isEmpty() ? 0 : getOffset(gaps.getLast().sourceOffsets(), partition);
     }
 

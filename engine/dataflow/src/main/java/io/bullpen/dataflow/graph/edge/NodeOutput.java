@@ -4,7 +4,6 @@ import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.BufferPool;

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph.output;
 
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -10,6 +9,7 @@ import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.RowErrorListener;
