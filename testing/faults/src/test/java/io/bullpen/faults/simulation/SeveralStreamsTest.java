@@ -58,7 +58,7 @@ class SeveralStreamsTest extends ClusterFixture {
     void leavesTheStreamThatIsAheadInTheLog() {
         stallJoin();
 
-        assertThat(getProgress("spreads").explainState()).contains("ALTER TABLE quotes ADVANCE WATERMARK");
+        assertThat(getProgress("spreads").explainState()).contains("ALTER TABLE \"quotes\" ADVANCE WATERMARK");
         assertThat(getProgress("spreads").progress().listPartitions())
                 .filteredOn(partition -> partition.table().equals("events"))
                 .allMatch(partition -> partition.nextOffset() < BACKLOG_ROW_COUNT);
