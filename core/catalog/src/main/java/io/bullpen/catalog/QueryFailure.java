@@ -5,6 +5,9 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
  * @param topicDeleted true if the results of these versions are gone, so that the next one starts a new topic
  * @param positions for each output from the error output on, the position below which it is committed
  * @param plannedEndNanos the end that the version with the output had before it failed
+ * @param intermediateEnds by ID, the ends that the versions between that one and the current one had
  */
 @Stored("QueryFailure")
 public record QueryFailure(
@@ -28,7 +32,10 @@ public record QueryFailure(
         @Stored("positions") List<Position> positions,
 
         @Stored(value = "plannedEndNanos", defaultJson = "" + QueryEntry.NO_END)
-        long plannedEndNanos)
+        long plannedEndNanos,
+
+        @Stored(value = "intermediateEnds", defaultJson = "{}")
+        SortedMap<Integer, Long> intermediateEnds)
         implements CatalogChange {
 
     public Position getPosition(int output) {
@@ -72,6 +79,18 @@ public record QueryFailure(
                 .filter(position -> position.roundUpToTime() > position.timeNanos())
                 .mapToLong(Position::roundUpToTime)
                 .reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Returns the first of {@code intermediateEnds} above {@code timeNanos}. */
+    public Optional<Map.Entry<Integer, Long>> findIntermediateEnd(long timeNanos) {
+        return intermediateEnds.entrySet().stream()
+                .filter(end -> end.getValue() > timeNanos)
+                .min(Map.Entry.comparingByValue());
+    }
+
+    /** Returns true if a replacement was to take effect at {@code timeNanos} before the failure. */
+    public boolean isPlannedSwitch(long timeNanos) {
+        return timeNanos == plannedEndNanos || intermediateEnds.containsValue(timeNanos);
     }
 
     /** Returns a time above all committed output. */

@@ -12,6 +12,7 @@ import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.ValueText;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,6 +32,9 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
         GAP
     }
 
+    /** The output that {@code definition} had, up to {@code endNanos}, before the failure. */
+    private record Remainder(QueryEntry definition, long endNanos) {}
+
     private String formatGapRemedy() {
         return "continue after a gap, with 'state' = 'empty' in a replacement or with ALTER QUERY \"%s\" RESUME WITH ('start' = 'latest')"
                 .formatted(current.query().name());
@@ -44,10 +48,8 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
             return statement.get();
         }
         QueryFailure failure = context.catalog().findFailure(current.topic()).orElseThrow();
-        // A replacement can have taken effect in some partitions, so that two definitions have rows to write.
-        boolean replaced = writer.endNanos() >= failure.plannedEndNanos();
-        QueryEntry definition = replaced ? current : writer;
-        if (successor == Successor.SAME_DEFINITION && definition.equals(current)) {
+        Remainder remainder = findRemainder(failure, writer);
+        if (successor == Successor.SAME_DEFINITION && remainder.definition().equals(current)) {
             return statement.get();
         }
         return CompletableFuture.allOf()
@@ -59,8 +61,8 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                                         .formatted(current.query().name(), failure.reason(), formatGapRemedy()));
                     }
                     return addVersion(
-                            definition,
-                            replaced ? endNanos : Math.min(endNanos, failure.plannedEndNanos()),
+                            remainder.definition(),
+                            Math.min(endNanos, remainder.endNanos()),
                             successor != Successor.GAP);
                 })
                 .<Catalog>thenApply(_ -> {
@@ -80,6 +82,17 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                             return statement.get();
                         },
                         context.executor());
+    }
+
+    /** Replacements can have taken effect in some partitions, so that several definitions have rows to write in turn. */
+    private Remainder findRemainder(QueryFailure failure, QueryEntry writer) {
+        if (writer.endNanos() < failure.plannedEndNanos()) {
+            return new Remainder(writer, failure.plannedEndNanos());
+        }
+        return failure.findIntermediateEnd(writer.endNanos())
+                .flatMap(end -> Optional.ofNullable(context.catalog().queries().get(end.getKey()))
+                        .map(definition -> new Remainder(definition, end.getValue())))
+                .orElseGet(() -> new Remainder(current, QueryEntry.NO_END));
     }
 
     private CompletableFuture<Catalog> addVersion(QueryEntry definition, long endNanos, boolean savesState) {

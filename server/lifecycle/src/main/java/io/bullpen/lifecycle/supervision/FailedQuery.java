@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -83,7 +85,28 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
         int lastVersionId =
                 QueryLineage.of(catalog, first).versions().getLast().query().id();
         return new QueryFailure(
-                topic, reason, findCutNanos(catalog, first), lastVersionId, topicDeleted, positions, first.endNanos());
+                topic,
+                reason,
+                findCutNanos(catalog, first),
+                lastVersionId,
+                topicDeleted,
+                positions,
+                first.endNanos(),
+                collectIntermediateEnds(catalog, first, unfinished));
+    }
+
+    /** Includes the intermediate versions of an earlier failure whose output no version has taken yet. */
+    private SortedMap<Integer, Long> collectIntermediateEnds(
+            Catalog catalog, QueryEntry first, List<QueryEntry> unfinished) {
+        SortedMap<Integer, Long> ends = new TreeMap<>();
+        catalog.findFailure(topic).ifPresent(earlier -> ends.putAll(earlier.intermediateEnds()));
+        long takenNanos = QueryLineage.of(catalog, first).getLastWriter().endNanos();
+        ends.values().removeIf(endNanos -> endNanos <= takenNanos);
+        unfinished.stream()
+                .filter(entry ->
+                        !entry.equals(first) && !entry.isCurrent() && entry.outputStartNanos() < entry.endNanos())
+                .forEach(entry -> ends.put(entry.query().id(), entry.endNanos()));
+        return ends;
     }
 
     /**

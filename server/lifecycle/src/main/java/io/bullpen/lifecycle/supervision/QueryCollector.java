@@ -68,6 +68,11 @@ record QueryCollector(ClusterControl control, Scope term) {
                 .filter(unfinished)
                 .map(QueryEntry::topic)
                 .collect(Collectors.toSet());
-        return unfinished.or(entry -> entry.hasOutput() && topicsInUse.contains(entry.topic()));
+        Predicate<QueryEntry> interrupted = entry -> catalog.findFailure(entry.topic())
+                .filter(failure ->
+                        failure.intermediateEnds().containsKey(entry.query().id()))
+                .isPresent();
+        return unfinished.or(
+                entry -> (entry.hasOutput() || interrupted.test(entry)) && topicsInUse.contains(entry.topic()));
     }
 }

@@ -185,6 +185,28 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
+    void completesTheOutputOfEachDefinitionSinceTheCheckpoint() {
+        String sql = getProgress("sums").entry().sql();
+        cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
+        for (String sum : List.of("1000 + SUM", "2000 + SUM")) {
+            runFeed(1000);
+            execute("CREATE OR REPLACE QUERY sums AS " + sql.replace("SUM", sum));
+        }
+        runFeed(2000);
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        log.setWritable(TOPIC, true);
+
+        executeAfterCompletion("ALTER QUERY sums RESUME");
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().omissions()).isEmpty();
+        assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
     void continuesOnlyAfterAGapIfTheOutputCannotBeCompleted() {
         failWithPartialOutput();
 

@@ -64,7 +64,7 @@ record FailureIntervals(Catalog catalog) {
             if (entry.hasOutput()
                     && entry.endNanos() >= failure.startNanos()
                     && coveredNanos < failure.computeEndNanos()) {
-                if (entry.outputStartNanos() == failure.plannedEndNanos()) {
+                if (failure.isPlannedSwitch(entry.outputStartNanos())) {
                     // A replacement had taken effect here before the failure.
                     plans.clear();
                     historyStarts.clear();
