@@ -61,6 +61,7 @@ class QueryErrorTest {
             SELECT 1 FROM events LEFT JOIN ^trades ON s = symbol | 0A000 | reference table
             SELECT 1 FROM events JOIN ^trades ON s < symbol | 0A000 | without equal keys
             SELECT 1 FROM ^WINDOWS ASOF JOIN trades ON t + INTERVAL '1' SECOND >= trade_time | 0A000 | name it in WITH
+            SELECT COUNT(*) OVER (ORDER BY ^t) FROM (SELECT t FROM events UNION ALL SELECT t FROM events ASOF JOIN trades ON t + INTERVAL '1' SECOND >= trade_time) | 0A000 | before UNION ALL
             SELECT 1 FROM events ASOF JOIN ^trades ON t <= trade_time | 0A000 | add l.t >= r.trade_time
             SELECT 1 FROM events ASOF JOIN trades ON ^t >= trade_time AND l < quantity | 0A000 | move other conditions to WHERE
             SELECT 1 FROM events JOIN trades ON ^t < trade_time AND trade_time < t | 22023 | no event times

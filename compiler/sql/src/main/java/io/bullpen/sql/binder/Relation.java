@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import java.util.Optional;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
@@ -94,14 +95,17 @@ record Relation(
         if (eventTime == null) {
             return "select from a stream, because stored rows have no event time";
         }
-        String column = eventTime instanceof Call call && call.function() == ScalarFunction.GREATEST
-                ? "GREATEST(left event time, right event time)"
-                : "the stream's WATERMARK column";
-        return scope.findName(eventTime)
-                .map(name -> "use \"" + name + '"')
-                .orElse(
-                        window != null && window.grouped()
-                                ? "select and use window_time"
-                                : "select " + column + " and use it");
+        Optional<String> name = scope.findName(eventTime);
+        if (name.isPresent()) {
+            return "use \"" + name.get() + '"';
+        }
+        if (window != null && window.grouped()) {
+            return "select and use window_time";
+        }
+        if (eventTime instanceof Call call && call.function() == ScalarFunction.GREATEST) {
+            return "select GREATEST(left event time, right event time) and use it, or keep the left event time with a LEFT JOIN";
+        }
+        return "select the stream's WATERMARK column and use it"
+                + (node.getDelayNanos() == 0 ? "" : "; before UNION ALL, add to it the interval for which a join holds its rows");
     }
 }
