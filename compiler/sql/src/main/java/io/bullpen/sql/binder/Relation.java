@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import java.util.Optional;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
@@ -13,6 +12,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.WindowTopNNode;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +106,8 @@ record Relation(
             return "select GREATEST(left event time, right event time) and use it, or keep the left event time with a LEFT JOIN";
         }
         return "select the stream's WATERMARK column and use it"
-                + (node.getDelayNanos() == 0 ? "" : "; before UNION ALL, add to it the interval for which a join holds its rows");
+                + (node.getDelayNanos() == 0
+                        ? ""
+                        : "; before UNION ALL, add to it the interval for which a join holds its rows");
     }
 }
