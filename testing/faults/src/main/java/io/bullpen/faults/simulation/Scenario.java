@@ -150,7 +150,7 @@ public final class Scenario {
         feeds.forEach(feed -> feed.scheduleRecords(300, DURATION_MILLIS));
         scheduleRandomly(
                 feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.nextInt(MAX_STREAM_PAUSE_MILLIS)));
-        int faultCount = random.nextInt(hasSpareWorkers ? 5 : 12);
+        int faultCount = random.nextInt(12);
         scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
         scheduleRandomly(random.nextInt(5), client::changePlans);
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
