@@ -3,6 +3,7 @@ package io.bullpen.cluster.adaptation;
 import io.bullpen.catalog.TaskDemand;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.planner.cost.StreamStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class DemandEstimator {
 
     /** Covers shorter bursts than two windows, replays, uneven tasks, and the threads that are no tasks. */
     private static final int CPU_HEADROOM = 4;
+
+    /** On a smaller worker, the network, the compiler and the collector take turns with the tasks, which are that much slower. */
+    private static final double FULL_SPEED_THREAD_COUNT = 4;
 
     private static final double MEMORY_HEADROOM = 2.5;
 
@@ -73,7 +77,8 @@ final class DemandEstimator {
         LoadSample start = windowStart;
         if (start == null || start.generation() != sample.generation()) {
             warmUpStartMillis = sample.timeMillis();
-            wasOverloaded = false;
+            // Overload itself can cause takeovers, which must not hide it.
+            wasOverloaded &= start != null && start.taskCount() == sample.taskCount();
             windowStart = sample;
         } else if (sample.timeMillis() - start.timeMillis() >= WINDOW_MILLIS) {
             closeWindow(start, sample);
@@ -85,40 +90,47 @@ final class DemandEstimator {
      * Returns the successor of {@code current}, which usually equals it.
      *
      * @param eventNanos the cost model's estimate for one event
+     * @param workerThreads the thread counts of the active workers
      * @param started false if the dataflow has no tasks yet, so that a change costs nothing
      */
-    TaskDemand reviseDemand(TaskDemand current, double eventNanos, int threadCount, boolean started) {
-        long nowMillis = clock.getElapsedMillis();
-        long epochMillis = clock.getEpochMillis();
+    TaskDemand reviseDemand(
+            TaskDemand current, double eventNanos, IntSummaryStatistics workerThreads, boolean started) {
         if (Math.max(eventNanos / warmUpEventNanos, warmUpEventNanos / eventNanos) > SIGNIFICANT_RATIO) {
             // The last measurement was for other queries.
-            warmUpStartMillis = nowMillis;
+            warmUpStartMillis = clock.getElapsedMillis();
             warmUpEventNanos = eventNanos;
             feedCores = 0;
         }
+        long epochMillis = clock.getEpochMillis();
         double agedPeakRate = current.peakRate()
                 * Math.pow(0.5, (double) Math.max(0, epochMillis - current.peakEpochMillis()) / PEAK_HALF_LIFE_MILLIS);
         double measuredRate = feedCores * 1e9 / eventNanos;
         boolean newPeak = measuredRate > SIGNIFICANT_RATIO * agedPeakRate;
-        double peakCores = (newPeak ? measuredRate : agedPeakRate) * eventNanos / 1e9;
-        double load = Math.max(CPU_HEADROOM * peakCores, MEMORY_HEADROOM * stateShares);
 
-        // A cluster that cannot hold two copies of the demand may run two of half that size.
-        int neededCount = Math.max(roundUp(load), backlogTaskCount * (threadCount < 2 * backlogTaskCount ? 2 : 1));
-        int sufficientCount =
-                Math.max(neededCount, roundUp(SIGNIFICANT_RATIO * Math.max(load, CPU_HEADROOM * busyCores)));
-        if (sufficientCount >= current.taskCount()) {
-            lastNeededMillis = nowMillis;
-        }
-        int taskCount = current.taskCount();
-        if (!started || neededCount > taskCount) {
-            taskCount = neededCount;
-        } else if (nowMillis - lastNeededMillis >= SHRINK_DELAY_MILLIS) {
-            taskCount = sufficientCount;
-        }
+        // A measured peak includes the slowdown of small workers, and the assumed one does not.
+        double slowdown = workerThreads.getCount() == 0 ? 1 : FULL_SPEED_THREAD_COUNT / workerThreads.getAverage();
+        double peakRate = Math.max(
+                newPeak ? measuredRate : agedPeakRate,
+                slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
+        int taskCount =
+                chooseTaskCount(started ? current.taskCount() : 0, peakRate * eventNanos / 1e9, workerThreads.getSum());
         return newPeak
                 ? new TaskDemand(taskCount, (long) measuredRate, epochMillis)
                 : new TaskDemand(taskCount, current.peakRate(), current.peakEpochMillis());
+    }
+
+    private int chooseTaskCount(int currentCount, double peakCores, long threadCount) {
+        double load = Math.max(CPU_HEADROOM * peakCores, MEMORY_HEADROOM * stateShares);
+        // A cluster that cannot hold two copies of the demand may run two of half that size.
+        int neededCount = Math.max(roundUp(load), backlogTaskCount * (threadCount < 2L * backlogTaskCount ? 2 : 1));
+        int sufficientCount =
+                Math.max(neededCount, roundUp(SIGNIFICANT_RATIO * Math.max(load, CPU_HEADROOM * busyCores)));
+        if (sufficientCount >= currentCount) {
+            lastNeededMillis = clock.getElapsedMillis();
+        }
+        return clock.getElapsedMillis() - lastNeededMillis >= SHRINK_DELAY_MILLIS
+                ? sufficientCount
+                : Math.max(currentCount, neededCount);
     }
 
     private void closeWindow(LoadSample start, LoadSample end) {

@@ -73,7 +73,7 @@ public final class ParallelismAdapter {
                         catalog.getPlan(dataflow.id()).demand(),
                         () -> estimator.createInitial(catalog.getAutomaticTaskDemand(dataflow))),
                 costs.sumNanos(),
-                status.countActiveThreads(),
+                status.summarizeActiveThreads(),
                 dataflow.generation() != null);
     }
 }

@@ -8,6 +8,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -127,10 +128,15 @@ public record ClusterStatus(
     }
 
     public int countActiveThreads() {
+        return (int) summarizeActiveThreads().getSum();
+    }
+
+    /** Summarizes the thread counts of the active workers. */
+    public IntSummaryStatistics summarizeActiveThreads() {
         return workers.stream()
                 .filter(worker -> worker.state() == State.ACTIVE)
                 .mapToInt(WorkerStatus::threadCount)
-                .sum();
+                .summaryStatistics();
     }
 
     /** Returns true if {@code dataflow} has tasks, and all of them report. */

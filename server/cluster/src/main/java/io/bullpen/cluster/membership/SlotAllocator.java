@@ -9,7 +9,6 @@ import io.bullpen.catalog.StreamTiming;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,10 +171,13 @@ final class SlotAllocator {
     private int fitToWorkers(int demand, int threadShare) {
         int threadCount = 0;
         int replicableCount = 0;
-        Iterator<Integer> workers =
-                threadCounts.values().stream().sorted(Comparator.reverseOrder()).iterator();
-        while (threadCount < Math.min(demand, threadShare) && workers.hasNext()) {
-            threadCount += workers.next();
+        for (int workerThreadCount :
+                threadCounts.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+            // The share is rounded to the nearest worker, because one that two groups share limits both.
+            if (threadCount >= demand || (threadCount > 0 && 2 * (threadShare - threadCount) < workerThreadCount)) {
+                break;
+            }
+            threadCount += workerThreadCount;
             replicableCount = Math.max(replicableCount, Math.min(threadCount, threadShare - threadCount));
         }
         return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : threadCount;

@@ -8,6 +8,7 @@ import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class DemandEstimatorTest {
     private final Scope clock = new SimulatedProcess(simulator).createScope();
     private final List<Integer> taskCounts = new ArrayList<>();
     private DemandEstimator estimator = new DemandEstimator(clock);
-    private int threadCount = 1000;
+    private IntSummaryStatistics workerThreads = new IntSummaryStatistics(250, 4, 4, 1000);
     private TaskDemand demand = estimator.createInitial(TaskDemand.INITIAL_TASK_COUNT);
     private double estimatedNanos = 800;
     private double actualNanos = 800;
@@ -40,8 +41,17 @@ class DemandEstimatorTest {
     }
 
     @Test
+    void startsWithMoreTasksOnWorkersWithOneThread() {
+        workerThreads = new IntSummaryStatistics(200, 1, 1, 200);
+        actualNanos = 3 * estimatedNanos;
+        runFor(Duration.ofMinutes(30));
+
+        assertThat(taskCounts).containsExactly(32);
+    }
+
+    @Test
     void leavesNoRoomForAStandbyIfABacklogNeedsItsThreads() {
-        threadCount = 16;
+        workerThreads = new IntSummaryStatistics(4, 4, 4, 16);
         unreadCount = 1e9;
         runFor(Duration.ofSeconds(20));
 
@@ -143,7 +153,7 @@ class DemandEstimatorTest {
     private void runFor(Duration duration) {
         int seconds = DemandEstimator.WINDOW_MILLIS / 1000;
         for (long elapsedSeconds = 0; elapsedSeconds < duration.toSeconds(); elapsedSeconds += seconds) {
-            demand = estimator.reviseDemand(demand, estimatedNanos, threadCount, !taskCounts.isEmpty());
+            demand = estimator.reviseDemand(demand, estimatedNanos, workerThreads, !taskCounts.isEmpty());
             if (taskCounts.isEmpty() || taskCounts.getLast() != demand.taskCount()) {
                 taskCounts.add(demand.taskCount());
             }
