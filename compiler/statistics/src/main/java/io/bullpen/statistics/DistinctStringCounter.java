@@ -22,6 +22,9 @@ final class DistinctStringCounter {
     /** Gives a standard error of about 5%, in about 300 bytes. */
     private static final int LOG2_BUCKET_COUNT = 9;
 
+    /** The long strings of a column that no query reads still have their duplicates, and one in this many is counted. */
+    private static final int UNINDEXED_STRIDE = 17;
+
     private final SortedMap<Integer, ColumnSketch> sketchesByColumn = new TreeMap<>();
 
     private static final class ColumnSketch {
@@ -49,7 +52,8 @@ final class DistinctStringCounter {
                 sketch.nextCode = 0;
             }
             while (sketch.nextCode < dictionary.size()) {
-                sketch.union.update(dictionary.getHash(sketch.nextCode++));
+                sketch.union.update(dictionary.getHash(sketch.nextCode));
+                sketch.nextCode += dictionary.isIndexed() ? 1 : UNINDEXED_STRIDE;
             }
         });
     }

@@ -65,6 +65,19 @@ final class PendingStrings {
     void writeCodes(Vector column, int firstRow, int count) {
         StringDictionary dictionary = column.getDictionary();
         long[] codes = column.getWords();
+        if (dictionary.isIndexed()) {
+            lookUpStrings(count, dictionary, codes, firstRow);
+        } else {
+            for (int i = 0; i < count; i++) {
+                codes[firstRow + i] = keys[i] == ShortStringCache.ABSENT ? 0 : dictionary.intern(loadBytes(i), getOffset(keys[i]), getLength(keys[i]));
+            }
+        }
+        Arrays.fill(keys, 0, count, ShortStringCache.ABSENT);
+        Arrays.fill(heads, 0, count, 0);
+        bytes.setLength(0);
+    }
+
+    private void lookUpStrings(int count, StringDictionary dictionary, long[] codes, int firstRow) {
         cache.useDictionary(dictionary);
         int missCount = cache.findCodes(heads, keys, count, codes, firstRow, misses);
         hashMisses(missCount);
@@ -72,9 +85,6 @@ final class PendingStrings {
             dictionary.prefetchEntries(missHashes, missCount, scratch);
         }
         internMisses(missCount, dictionary, codes, firstRow);
-        Arrays.fill(keys, 0, count, ShortStringCache.ABSENT);
-        Arrays.fill(heads, 0, count, 0);
-        bytes.setLength(0);
     }
 
     private void setLongString(int index, byte[] source, int start, int length) throws InvalidRecordException {

@@ -13,6 +13,8 @@ public final class StringDictionary {
     private static final int FULL_BYTE_COUNT = 32 << 20;
     private static final long LONG_STRING_BYTES = 192;
     private static final int FULL_LONG_STRING_BYTES = 1 << 19;
+    private static final long MIN_TEXT_LENGTH = 40;
+    private static final int UNIQUE_TEXT_BYTES = 3 << 18;
 
     /** A few frequent strings must not collide, because each collision is a mispredicted branch for many rows. */
     private static final int MIN_SLOT_COUNT = 512;
@@ -20,14 +22,33 @@ public final class StringDictionary {
     private ByteWriter bytes = new ByteWriter();
     private int[] offsets = new int[9];
     private long[] hashes = new long[8];
-    /** Open-addressed table of code + 1, in which 0 is an empty slot. */
+    /**
+     * Open-addressed table in which 0 is an empty slot. The bits that could index the table hold code + 1, and the others are
+     * those of the entry's hash, so that a probe rarely reads another entry.
+     */
     private int[] slots = new int[MIN_SLOT_COUNT];
 
     private int size;
     private int maxLength;
+    private long internCount;
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
     long prefetchedBits;
+
+    /**
+     * Returns an instance in which every {@code intern} adds an entry, without hashing. Equal strings then have different
+     * codes, so no operator may see it.
+     */
+    public static StringDictionary createUnindexed(int byteCapacity) {
+        StringDictionary strings = new StringDictionary();
+        strings.bytes = new ByteWriter(byteCapacity + Long.BYTES);
+        strings.slots = new int[0];
+        return strings;
+    }
+
+    public boolean isIndexed() {
+        return slots.length > 0;
+    }
 
     public int intern(String text) {
         byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
@@ -35,16 +56,20 @@ public final class StringDictionary {
     }
 
     public int intern(StringDictionary source, int code) {
-        return intern(source.getBytes(), source.getOffset(code), source.getLength(code));
+        return intern(source.getBytes(), source.getOffset(code), source.getLength(code), source.getHash(code));
     }
 
     /** Returns the code of the given bytes, and adds them if they are new. */
     public int intern(byte[] source, int offset, int length) {
-        return intern(source, offset, length, Hashing.hashBytes(source, offset, length));
+        return isIndexed() ? intern(source, offset, length, Hashing.hashBytes(source, offset, length)) : appendBytes(source, offset, length);
     }
 
     /** Is {@link #intern(byte[], int, int)} for bytes whose {@link Hashing#hashBytes} is known. */
     public int intern(byte[] source, int offset, int length, long hash) {
+        if (!isIndexed()) {
+            return appendBytes(source, offset, length);
+        }
+        internCount++;
         int code = findCode(source, offset, length, hash);
         return code >= 0 ? code : addEntry(source, offset, length, hash);
     }
@@ -56,8 +81,9 @@ public final class StringDictionary {
     public void prefetchEntries(long[] probeHashes, int count, int[] scratch) {
         int mask = slots.length - 1;
         for (int i = 0; i < count; i++) {
-            scratch[2 * i] = Math.max(slots[(int) probeHashes[i] & mask] - 1, 0);
-            scratch[2 * i + 1] = Math.max(slots[((int) probeHashes[i] + 1) & mask] - 1, 0);
+            int hash = (int) probeHashes[i];
+            scratch[2 * i] = Math.max(findCandidate(hash & mask, hash), 0);
+            scratch[2 * i + 1] = Math.max(findCandidate((hash + 1) & mask, hash), 0);
         }
         long bits = 0;
         for (int i = 0; i < 2 * count; i++) {
@@ -78,12 +104,18 @@ public final class StringDictionary {
     private int findCode(byte[] source, int offset, int length, long hash) {
         int mask = slots.length - 1;
         for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-            int code = slots[slot] - 1;
-            if (hashes[code] == hash && hasBytes(code, source, offset, length)) {
+            int code = findCandidate(slot, (int) hash);
+            if (code >= 0 && hashes[code] == hash && hasBytes(code, source, offset, length)) {
                 return code;
             }
         }
         return -1;
+    }
+
+    /** Returns the code in {@code slot}, or -1 if the slot is empty or its bits differ from those of {@code hash}. */
+    private int findCandidate(int slot, int hash) {
+        int entry = slots[slot] ^ (hash & -slots.length);
+        return (entry & -slots.length) == 0 ? entry - 1 : -1;
     }
 
     /** Compares an entry whose hash matches. The hash is injective on strings of one length below a word. */
@@ -97,12 +129,19 @@ public final class StringDictionary {
         if (size == hashes.length) {
             grow();
         }
+        hashes[size] = hash;
+        insertCode(size);
+        return appendBytes(source, offset, length);
+    }
+
+    private int appendBytes(byte[] source, int offset, int length) {
+        if (size + 1 == offsets.length) {
+            offsets = Arrays.copyOf(offsets, size * 2 + 1);
+        }
         bytes.reserve(length + Long.BYTES);
         bytes.writeBytes(source, offset, length);
         offsets[size + 1] = bytes.getLength();
-        hashes[size] = hash;
         maxLength = Math.max(maxLength, length);
-        insertCode(size);
         return size++;
     }
 
@@ -125,6 +164,15 @@ public final class StringDictionary {
 
     public boolean isFull() {
         return exceeds(FULL_BYTE_COUNT) || hasEnoughLongStrings(size, bytes.getLength());
+    }
+
+    /**
+     * Returns true if the entries are longer than identifiers, and have repeated so rarely that a {@linkplain #isFull full}
+     * dictionary would hold only part of their population. A producer then does better with a small one that stays in the cache.
+     */
+    public boolean holdsUniqueText() {
+        return isIndexed() && bytes.getLength() >= Math.max(UNIQUE_TEXT_BYTES, size * MIN_TEXT_LENGTH)
+                && (internCount - size) * (2 * FULL_BYTE_COUNT / UNIQUE_TEXT_BYTES) < size;
     }
 
     /** Returns true if a cache of {@code count} strings should start again. Long strings rarely repeat, so it keeps few. */
@@ -158,7 +206,7 @@ public final class StringDictionary {
 
     /** Returns {@link Hashing#hashBytes} of the entry. */
     public long getHash(int code) {
-        return hashes[code];
+        return isIndexed() ? hashes[code] : Hashing.hashBytes(getBytes(), getOffset(code), getLength(code));
     }
 
     public String getString(int code) {
@@ -166,7 +214,6 @@ public final class StringDictionary {
     }
 
     private void grow() {
-        offsets = Arrays.copyOf(offsets, size * 2 + 1);
         hashes = Arrays.copyOf(hashes, size * 2);
         slots = new int[Math.max(MIN_SLOT_COUNT, size * 4)];
         for (int code = 0; code < size; code++) {
@@ -180,6 +227,6 @@ public final class StringDictionary {
         while (slots[slot] != 0) {
             slot = (slot + 1) & mask;
         }
-        slots[slot] = code + 1;
+        slots[slot] = ((int) hashes[code] & ~mask) | (code + 1);
     }
 }

@@ -3,7 +3,14 @@ package io.bullpen.functions;
 import static io.bullpen.functions.FunctionDefinition.defineFunction;
 import static io.bullpen.functions.Parameter.Value.INTEGER;
 import static io.bullpen.functions.Parameter.Value.STRING;
+import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
+import io.bullpen.data.Vector;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
@@ -100,7 +107,38 @@ public final class StringFunctions {
                         result.setObject(row, findPart(VectorRows.getString(arguments[0], row), delimiter, partIndex));
             });
 
+    /** Takes a timestamp and a pattern of {@link DateTimeFormatter}. */
+    public static final FunctionDefinition DATE_FORMAT = defineFunction()
+            .withParameters(TIMESTAMP, new Parameter.StringLiteral())
+            .withResultType(SqlType.VARCHAR)
+            .withoutFailures()
+            .buildWithKernel(call -> createDateFormatter(call.getArgument(1).getText()));
+
     private StringFunctions() {}
+
+    /** Formats once for consecutive rows of one second, unless {@code pattern} may show fractions. */
+    private static StrictKernel createDateFormatter(String pattern) {
+        DateTimeFormatter format = DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(ZoneOffset.UTC);
+        long unitNanos = pattern.contains("S") ? 1 : TimeUnit.SECONDS.toNanos(1);
+        return new StrictKernel() {
+            private long formattedUnit;
+            private byte[] text = formatTime(0);
+
+            @Override
+            public void computeRow(Vector[] arguments, int row, Vector result) {
+                long timeNanos = arguments[0].getWords()[row];
+                if (Math.floorDiv(timeNanos, unitNanos) != formattedUnit) {
+                    formattedUnit = Math.floorDiv(timeNanos, unitNanos);
+                    text = formatTime(timeNanos);
+                }
+                result.getWords()[row] = result.getDictionary().intern(text, 0, text.length);
+            }
+
+            private byte[] formatTime(long timeNanos) {
+                return format.format(Instant.EPOCH.plusNanos(timeNanos)).getBytes(StandardCharsets.UTF_8);
+            }
+        };
+    }
 
     /** Applies a function from VARCHAR arguments to a boxed value. */
     private static StrictKernel createKernel(Function<String[], Object> function) {

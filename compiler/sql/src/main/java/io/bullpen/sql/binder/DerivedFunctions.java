@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.expression.Call;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.TimeFunctions;
@@ -27,8 +28,6 @@ final class DerivedFunctions {
                     TimeFunctions.EXTRACT_UNITS.stream(), Stream.of("DOW"))
             .toList();
 
-    /** The text of a TIMESTAMP(9), with the pattern letter of each digit. */
-    private static final String TIMESTAMP_LAYOUT = "yyyy-MM-dd HH:mm:ss.SSSSSSSSS";
 
     private static final Pattern FORMAT_TOKEN = Pattern.compile("([A-Za-z])\\1*+|'(?:[^']|'')*+'|'|[^A-Za-z']+");
     private static final Pattern FORMAT_FIELD = Pattern.compile("yyyy|MM|dd|HH|mm|ss|S{1,9}");
@@ -181,30 +180,28 @@ final class DerivedFunctions {
     }
 
     private static Expression buildDateFormat(Arguments arguments) {
-        Expression text = Coercions.castExplicitly(
-                Coercions.castExplicitly(arguments.getTimestamp(0), SqlType.ofTimestamp(9)), SqlType.VARCHAR);
+        Expression time = arguments.getTimestamp(0);
         String format = getNonEmptyConstant(arguments, 1);
         if (format.length() > MAX_FORMAT_LENGTH) {
             throw arguments.createValueError(
                     1, format.substring(0, MAX_FORMAT_LENGTH) + "...", "at most " + MAX_FORMAT_LENGTH + " characters");
         }
-        List<Expression> parts = new ArrayList<>();
+        StringBuilder pattern = new StringBuilder();
         for (String token :
                 FORMAT_TOKEN.matcher(format).results().map(MatchResult::group).toList()) {
             if (FORMAT_FIELD.matcher(token).matches()) {
-                Literal start = Literals.ofInt(TIMESTAMP_LAYOUT.indexOf(token) + 1);
-                parts.add(callFunction("SUBSTRING", text, start, Literals.ofInt(token.length())));
+                pattern.append(token);
             } else if (token.matches("[A-Za-z]+|'")) {
                 throw arguments.createValueError(
                         1, token, "yyyy, MM, dd, HH, mm, ss, one to nine S, punctuation, and text in single quotes");
             } else if (token.startsWith("'")) {
-                String quoted = token.equals("''") ? token : token.substring(1, token.length() - 1);
-                parts.add(Literals.ofString(quoted.replace("''", "'")));
+                pattern.append(token);
             } else {
-                parts.add(Literals.ofString(token));
+                // The empty optional sections separate these quotes from adjacent ones.
+                pattern.append(token.replaceAll("[\\[\\]{}#]+", "[]'$0'[]"));
             }
         }
-        return callFunction("CONCAT", parts.toArray(Expression[]::new));
+        return new Call(ScalarFunction.DATE_FORMAT, List.of(time, Literals.ofString(pattern.toString())), SqlType.VARCHAR);
     }
 
     private static String getNonEmptyConstant(Arguments arguments, int index) {

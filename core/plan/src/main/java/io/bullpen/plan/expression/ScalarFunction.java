@@ -127,6 +127,8 @@ public enum ScalarFunction {
     POSITION(StringFunctions.POSITION),
     @Stored("SPLIT_PART")
     SPLIT_PART(StringFunctions.SPLIT_PART),
+    @Stored("DATE_FORMAT")
+    DATE_FORMAT(StringFunctions.DATE_FORMAT),
     @Stored("REGEXP_LIKE")
     REGEXP_LIKE(RegexFunctions.REGEXP_LIKE),
     @Stored("REGEXP_GROUP")

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
@@ -55,6 +56,9 @@ public final class RowBuffer implements AutoCloseable {
     private final int[] selection;
     private final Vector[] gathered;
 
+    /** The columns that a step has read, or that the decoder itself may read. The long strings of the others are not interned. */
+    private final BitSet readColumns = new BitSet();
+
     /** Receives the records of a table with arrays, whose rows may not fit the open chunk. */
     private final @Nullable RowChunk stagedChunk;
 
@@ -74,6 +78,9 @@ public final class RowBuffer implements AutoCloseable {
         selection = new int[chunkCapacity];
         gathered = new RowChunk(table).getColumns();
         stagedChunk = table.hasArrays() ? new RowChunk(table) : null;
+        if (table.hasArrays() || table.sources().stream().anyMatch(ColumnSource.Computed.class::isInstance)) {
+            readColumns.set(0, table.columns().size());
+        }
         openChunk = new RowChunk(table);
         openChunk.reset(chunkCapacity, openChunk);
     }
@@ -208,6 +215,8 @@ public final class RowBuffer implements AutoCloseable {
     private void closeOpenChunk() {
         RowChunk full = openChunk;
         openChunk = allocateChunk();
+        openChunk.chooseIndexing(full, readColumns);
+        full.countUnindexedStrings();
         storeChunk(full);
     }
 
@@ -220,7 +229,7 @@ public final class RowBuffer implements AutoCloseable {
 
     /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
     private boolean isFull(StringDictionary dictionary) {
-        return dictionary.isFull()
+        return dictionary.isFull() || dictionary.holdsUniqueText()
                 || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxMemoryBytes() / DICTIONARY_DIVISOR));
     }
 
@@ -283,14 +292,29 @@ public final class RowBuffer implements AutoCloseable {
 
         @Override
         public Vector getColumn(int index) {
-            if (rowCount == current.getRowCount()) {
-                return current.getColumns()[index];
+            readColumns.set(index);
+            Vector column = current.getColumns()[index];
+            if (rowCount == current.getRowCount() && !RowChunk.isUnindexed(column)) {
+                return column;
             }
             if (!gatheredColumns.get(index)) {
                 gatheredColumns.set(index);
-                gathered[index].gather(current.getColumns()[index], selection, rowCount);
+                gathered[index].gather(column, selection, rowCount);
+                if (RowChunk.isUnindexed(column)) {
+                    indexStrings(gathered[index]);
+                }
             }
             return gathered[index];
+        }
+
+        /** Interns strings that were decoded before the first read of their column. */
+        private void indexStrings(Vector strings) {
+            StringDictionary indexed = new StringDictionary();
+            long[] codes = strings.getWords();
+            for (int row = 0; row < rowCount; row++) {
+                codes[row] = strings.getMark(row) == Vector.PRESENT ? indexed.intern(strings.getDictionary(), (int) codes[row]) : 0;
+            }
+            strings.setDictionary(indexed);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import java.util.BitSet;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
 public final class RowChunk {
+    /** A decoder finds shorter strings in a cache, which is as fast as copying them. */
+    private static final int MIN_UNINDEXED_LENGTH = 16;
+
     /** The table's columns, then the sequence. */
     private final Vector[] columns;
 
@@ -50,6 +54,35 @@ public final class RowChunk {
                 column.setDictionary(new StringDictionary());
             }
         }
+    }
+
+    /**
+     * Gives the empty chunk an unindexed dictionary for each column that has long strings in {@code predecessor} and is not in
+     * {@code readColumns}, and an indexed one for every other.
+     */
+    void chooseIndexing(RowChunk predecessor, BitSet readColumns) {
+        for (int index = 0; index < columns.length; index++) {
+            if (columns[index].getType().kind() == TypeKind.VARCHAR) {
+                StringDictionary previous = predecessor.columns[index].getDictionary();
+                if (!readColumns.get(index) && previous.getMaxLength() >= MIN_UNINDEXED_LENGTH) {
+                    int usedBytes = previous.isIndexed() ? 0 : previous.getOffset(previous.size());
+                    columns[index].setDictionary(StringDictionary.createUnindexed(usedBytes + usedBytes / 16));
+                } else if (!previous.isIndexed()) {
+                    columns[index].setDictionary(new StringDictionary());
+                }
+            }
+        }
+    }
+
+    /** Adds the dictionaries that no other chunk shares to {@link #getByteCount}. */
+    void countUnindexedStrings() {
+        for (Vector column : columns) {
+            byteCount += isUnindexed(column) ? column.getDictionary().getRetainedBytes() : 0;
+        }
+    }
+
+    static boolean isUnindexed(Vector column) {
+        return column.getType().kind() == TypeKind.VARCHAR && !column.getDictionary().isIndexed();
     }
 
     public Vector[] getColumns() {

@@ -37,6 +37,7 @@ class InterpreterTest {
             2262-01-01;             CAST(x AS TIMESTAMP);                                  INVALID_CAST
             abc;                    SUBSTRING(x, 2 - LENGTH(x), 3);                        a
             2027-01-08 09:30;       DATE_FORMAT(x::TIMESTAMP, 'dd''T''HH''-''mm');         08T09-30
+            2027-01-08 09:30;       DATE_FORMAT(x::TIMESTAMP, '[dd]''T''#HH');             [08]T#09
             abc;                    SUBSTRING(x, 1, -1);                                   INVALID_ARGUMENT
             """)
     void evaluatesExpression(String input, String sql, String expected) {
