@@ -50,7 +50,7 @@ final class BenchmarkRun {
     private final Sampler sampler;
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private final SortedMap<Duration, String> pendingStatements;
-    private List<String> retainedQueryNames = List.of();
+    private List<String> retainedQueryNames;
     private boolean hasKilledWorker;
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumerGroup consumer;
@@ -68,6 +68,7 @@ final class BenchmarkRun {
         this.cluster = cluster;
         this.processes = processes;
         this.progress = progress;
+        retainedQueryNames = settings.verifiedQueryNames();
         sampler = new Sampler(cluster, processes);
         pendingStatements = new TreeMap<>(settings.statementsByTime());
     }
@@ -127,7 +128,7 @@ final class BenchmarkRun {
         }
     }
 
-    /** Returns the queries whose results are all still in the log, or an empty list for every query. */
+    /** Returns the queries to verify, whose results are all still in the log, or an empty list for every query. */
     List<String> getRetainedQueryNames() {
         return retainedQueryNames;
     }
@@ -144,9 +145,12 @@ final class BenchmarkRun {
         if (!settings.truncatesResults()) {
             return List.of();
         }
+        List<QueryEntry> candidates = queries.stream()
+                .filter(entry -> retainedQueryNames.isEmpty() || retainedQueryNames.contains(entry.query().name()))
+                .toList();
         int retainedCount = settings.chooseQueryCount();
         retainedQueryNames =
-                QuerySample.drawQueries(queries, entry -> entry.query().plan(), retainedCount, new SplittableRandom())
+                QuerySample.drawQueries(candidates, entry -> entry.query().plan(), retainedCount, new SplittableRandom())
                         .stream()
                         .map(entry -> entry.query().name())
                         .toList();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param feeds one for each stream of {@code workload}
  * @param warmUp the beginning of a paced feed, which is not measured
+ * @param verifiedQueryNames the queries that may be verified, or an empty list for all
  * @param sampledQueryCount how many random queries to verify, or null to choose by the length of the feed
  * @param keyFraction the share of their source rows whose result keys are verified, or null likewise
  * @param latencyQueryCount how many random queries have their latency measured, or null for all
@@ -26,6 +27,7 @@ public record BenchmarkSettings(
         Workload workload,
         List<FeedOptions> feeds,
         Duration warmUp,
+        List<String> verifiedQueryNames,
         @Nullable Integer sampledQueryCount,
         @Nullable Double keyFraction,
         @Nullable Integer latencyQueryCount,

@@ -73,6 +73,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The unmeasured start of a paced feed. Default: a third, up to 30s.")
     private @Nullable Duration warmUp;
 
+    @Option(names = "--verify-query", paramLabel = "NAME", description = "Verify only this query. Repeatable.")
+    private List<String> verifiedQueryNames = new ArrayList<>();
+
     @Option(
             names = "--sample-queries",
             paramLabel = "N",
@@ -196,6 +199,7 @@ public final class BenchCommand implements Callable<Integer> {
                 workload,
                 List.copyOf(feeds.values()),
                 Objects.requireNonNullElse(warmUp, defaultWarmUp),
+                verifiedQueryNames,
                 sampledQueryCount,
                 keyFraction,
                 latencyQueryCount,
