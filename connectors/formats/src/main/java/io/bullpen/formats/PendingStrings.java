@@ -69,7 +69,9 @@ final class PendingStrings {
             lookUpStrings(count, dictionary, codes, firstRow);
         } else {
             for (int i = 0; i < count; i++) {
-                codes[firstRow + i] = keys[i] == ShortStringCache.ABSENT ? 0 : dictionary.intern(loadBytes(i), getOffset(keys[i]), getLength(keys[i]));
+                codes[firstRow + i] = keys[i] == ShortStringCache.ABSENT
+                        ? 0
+                        : dictionary.intern(loadBytes(i), getOffset(keys[i]), getLength(keys[i]));
             }
         }
         Arrays.fill(keys, 0, count, ShortStringCache.ABSENT);

@@ -61,7 +61,9 @@ public final class StringDictionary {
 
     /** Returns the code of the given bytes, and adds them if they are new. */
     public int intern(byte[] source, int offset, int length) {
-        return isIndexed() ? intern(source, offset, length, Hashing.hashBytes(source, offset, length)) : appendBytes(source, offset, length);
+        return isIndexed()
+                ? intern(source, offset, length, Hashing.hashBytes(source, offset, length))
+                : appendBytes(source, offset, length);
     }
 
     /** Is {@link #intern(byte[], int, int)} for bytes whose {@link Hashing#hashBytes} is known. */
@@ -171,7 +173,8 @@ public final class StringDictionary {
      * dictionary would hold only part of their population. A producer then does better with a small one that stays in the cache.
      */
     public boolean holdsUniqueText() {
-        return isIndexed() && bytes.getLength() >= Math.max(UNIQUE_TEXT_BYTES, size * MIN_TEXT_LENGTH)
+        return isIndexed()
+                && bytes.getLength() >= Math.max(UNIQUE_TEXT_BYTES, size * MIN_TEXT_LENGTH)
                 && (internCount - size) * (2 * FULL_BYTE_COUNT / UNIQUE_TEXT_BYTES) < size;
     }
 

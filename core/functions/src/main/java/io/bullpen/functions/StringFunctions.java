@@ -5,18 +5,18 @@ import static io.bullpen.functions.Parameter.Value.INTEGER;
 import static io.bullpen.functions.Parameter.Value.STRING;
 import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
-import io.bullpen.data.Vector;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** String functions. They decode their arguments, which usually happens once per distinct value and not per row. */
@@ -118,7 +118,8 @@ public final class StringFunctions {
 
     /** Formats once for consecutive rows of one second, unless {@code pattern} may show fractions. */
     private static StrictKernel createDateFormatter(String pattern) {
-        DateTimeFormatter format = DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(ZoneOffset.UTC);
+        DateTimeFormatter format =
+                DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(ZoneOffset.UTC);
         long unitNanos = pattern.contains("S") ? 1 : TimeUnit.SECONDS.toNanos(1);
         return new StrictKernel() {
             private long formattedUnit;

@@ -146,11 +146,13 @@ final class BenchmarkRun {
             return List.of();
         }
         List<QueryEntry> candidates = queries.stream()
-                .filter(entry -> retainedQueryNames.isEmpty() || retainedQueryNames.contains(entry.query().name()))
+                .filter(entry -> retainedQueryNames.isEmpty()
+                        || retainedQueryNames.contains(entry.query().name()))
                 .toList();
         int retainedCount = settings.chooseQueryCount();
         retainedQueryNames =
-                QuerySample.drawQueries(candidates, entry -> entry.query().plan(), retainedCount, new SplittableRandom())
+                QuerySample.drawQueries(
+                                candidates, entry -> entry.query().plan(), retainedCount, new SplittableRandom())
                         .stream()
                         .map(entry -> entry.query().name())
                         .toList();

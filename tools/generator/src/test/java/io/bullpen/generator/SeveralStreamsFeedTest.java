@@ -47,7 +47,8 @@ class SeveralStreamsFeedTest {
             int newestAuction = 1002 + index / 46 * 3;
             assertThat(auctionsOfBids[index] - newestAuction).isBetween(-99.0, 10.0);
         }
-        double hotCount = (double) Arrays.stream(auctionsOfBids).filter(id -> id % 100 == 0).count();
+        double hotCount = (double)
+                Arrays.stream(auctionsOfBids).filter(id -> id % 100 == 0).count();
         assertThat(hotCount / auctionsOfBids.length).isCloseTo(0.5, within(0.02));
     }
 

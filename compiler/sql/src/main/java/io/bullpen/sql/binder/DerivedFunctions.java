@@ -1,9 +1,9 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.expression.Call;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.TimeFunctions;
+import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
@@ -27,7 +27,6 @@ final class DerivedFunctions {
     private static final List<String> EXTRACT_UNITS = Stream.concat(
                     TimeFunctions.EXTRACT_UNITS.stream(), Stream.of("DOW"))
             .toList();
-
 
     private static final Pattern FORMAT_TOKEN = Pattern.compile("([A-Za-z])\\1*+|'(?:[^']|'')*+'|'|[^A-Za-z']+");
     private static final Pattern FORMAT_FIELD = Pattern.compile("yyyy|MM|dd|HH|mm|ss|S{1,9}");
@@ -201,7 +200,8 @@ final class DerivedFunctions {
                 pattern.append(token.replaceAll("[\\[\\]{}#]+", "[]'$0'[]"));
             }
         }
-        return new Call(ScalarFunction.DATE_FORMAT, List.of(time, Literals.ofString(pattern.toString())), SqlType.VARCHAR);
+        return new Call(
+                ScalarFunction.DATE_FORMAT, List.of(time, Literals.ofString(pattern.toString())), SqlType.VARCHAR);
     }
 
     private static String getNonEmptyConstant(Arguments arguments, int index) {

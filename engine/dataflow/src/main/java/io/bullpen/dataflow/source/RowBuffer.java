@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import java.util.ArrayDeque;
@@ -229,7 +229,8 @@ public final class RowBuffer implements AutoCloseable {
 
     /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
     private boolean isFull(StringDictionary dictionary) {
-        return dictionary.isFull() || dictionary.holdsUniqueText()
+        return dictionary.isFull()
+                || dictionary.holdsUniqueText()
                 || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxMemoryBytes() / DICTIONARY_DIVISOR));
     }
 
@@ -312,7 +313,9 @@ public final class RowBuffer implements AutoCloseable {
             StringDictionary indexed = new StringDictionary();
             long[] codes = strings.getWords();
             for (int row = 0; row < rowCount; row++) {
-                codes[row] = strings.getMark(row) == Vector.PRESENT ? indexed.intern(strings.getDictionary(), (int) codes[row]) : 0;
+                codes[row] = strings.getMark(row) == Vector.PRESENT
+                        ? indexed.intern(strings.getDictionary(), (int) codes[row])
+                        : 0;
             }
             strings.setDictionary(indexed);
         }

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import java.util.BitSet;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -9,6 +8,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -82,7 +82,8 @@ public final class RowChunk {
     }
 
     static boolean isUnindexed(Vector column) {
-        return column.getType().kind() == TypeKind.VARCHAR && !column.getDictionary().isIndexed();
+        return column.getType().kind() == TypeKind.VARCHAR
+                && !column.getDictionary().isIndexed();
     }
 
     public Vector[] getColumns() {

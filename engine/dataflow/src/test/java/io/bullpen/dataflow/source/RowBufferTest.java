@@ -2,13 +2,13 @@ package io.bullpen.dataflow.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.Vector;
-import io.bullpen.runtime.Step;
 import io.bullpen.data.Position;
+import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.formats.RowDecoder;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.Step;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
@@ -26,8 +26,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowBufferTest {
-    private static final StreamTable TABLE = (StreamTable) ((Statement.CreateTable) StatementParser.parseStatement(SqlText.of(
-            "CREATE TABLE notes (note VARCHAR, ts TIMESTAMP, WATERMARK FOR ts AS ts) WITH ('topic' = 'notes', 'format' = 'json')"))).table();
+    private static final StreamTable TABLE = (StreamTable) ((Statement.CreateTable)
+                    StatementParser.parseStatement(
+                            SqlText.of(
+                                    "CREATE TABLE notes (note VARCHAR, ts TIMESTAMP, WATERMARK FOR ts AS ts) WITH ('topic' = 'notes', 'format' = 'json')")))
+            .table();
 
     private final RowDecoder decoder = RowDecoder.create(TABLE);
     private int rowCount;
@@ -45,11 +48,13 @@ class RowBufferTest {
             assertThat(buffer.beginDecoding()[0].getDictionary().isIndexed()).isFalse();
             assertThat(buffer.getSpilledBytes() > 0).isEqualTo(count > 9000);
 
-            assertThat(readNotes(buffer, 0)).isEqualTo(IntStream.range(0, count).mapToObj(notes).toList());
+            assertThat(readNotes(buffer, 0))
+                    .isEqualTo(IntStream.range(0, count).mapToObj(notes).toList());
 
             appendRows(buffer, 5000, notes);
             assertThat(buffer.beginDecoding()[0].getDictionary().isIndexed()).isTrue();
-            assertThat(readNotes(buffer, count)).isEqualTo(IntStream.range(count, rowCount).mapToObj(notes).toList());
+            assertThat(readNotes(buffer, count))
+                    .isEqualTo(IntStream.range(count, rowCount).mapToObj(notes).toList());
         }
     }
 
@@ -60,6 +65,7 @@ class RowBufferTest {
     }
 
     private int countEntriesAfterNotes(IntFunction<String> notes) {
+        rowCount = 0;
         try (RowBuffer buffer = new RowBuffer(TABLE, TaskSettings.forHeap(1 << 30, directory), 1)) {
             appendRows(buffer, 1, notes);
             assertThat(readNotes(buffer, 0)).hasSize(1);
@@ -72,10 +78,12 @@ class RowBufferTest {
     private void appendRows(RowBuffer buffer, int count, IntFunction<String> notes) {
         for (int end = rowCount + count; rowCount < end; rowCount++) {
             String note = notes.apply(rowCount);
-            byte[] json = ("{\"ts\": \"2027-01-08 00:00:00\", \"note\": " + (note == null ? null : '"' + note + '"') + "}")
+            byte[] json = ("{\"ts\": \"2027-01-08 00:00:00\", \"note\": " + (note == null ? null : '"' + note + '"')
+                            + "}")
                     .getBytes(StandardCharsets.UTF_8);
             int row = buffer.getFirstDecodedRow();
-            assertThat(decoder.decodeRow(json, 0, json.length, buffer.beginDecoding(), row)).isNull();
+            assertThat(decoder.decodeRow(json, 0, json.length, buffer.beginDecoding(), row))
+                    .isNull();
             buffer.beginDecoding()[1].getWords()[row] = rowCount;
             buffer.acceptRow(row, rowCount, rowCount, json.length);
             buffer.spillIfFull();
@@ -85,14 +93,16 @@ class RowBufferTest {
     /** Releases the rows from {@code firstRow} on, and checks that equal strings of a batch have equal codes. */
     private List<Object> readNotes(RowBuffer buffer, int firstRow) {
         Object[] notes = new Object[rowCount - firstRow];
-        TaskGraph.SourceRows rows = buffer.releaseRows(new Step(Position.atTime(firstRow), Position.atTime(rowCount), false));
+        TaskGraph.SourceRows rows =
+                buffer.releaseRows(new Step(Position.atTime(firstRow), Position.atTime(rowCount), false));
         for (int count = rows.loadBatch(); count > 0; count = rows.loadBatch()) {
             Map<Object, Long> codes = new HashMap<>();
             Vector column = rows.getColumn(0);
             for (int row = 0; row < count; row++) {
                 notes[(int) rows.getColumn(1).getWords()[row] - firstRow] = column.getObject(row);
                 long code = column.getObject(row) == null ? 0 : column.getWords()[row];
-                assertThat(codes.computeIfAbsent(column.getObject(row), _ -> code)).isEqualTo(code);
+                assertThat(codes.computeIfAbsent(column.getObject(row), _ -> code))
+                        .isEqualTo(code);
             }
         }
         return Arrays.asList(notes);

@@ -1,8 +1,5 @@
 package io.bullpen.reference.expression;
 
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -10,6 +7,9 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Literal;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,7 +90,10 @@ final class StrictFunctions {
             case REPLACE ->
                 values -> TextValues.replaceText((String) values[0], (String) values[1], (String) values[2]);
             case POSITION -> values -> TextValues.findPosition((String) values[0], (String) values[1]);
-            case DATE_FORMAT -> values -> Instant.ofEpochSecond(0, (Long) values[0]).atOffset(ZoneOffset.UTC).format(DateTimeFormatter.ofPattern((String) values[1], Locale.ROOT));
+            case DATE_FORMAT ->
+                values -> Instant.ofEpochSecond(0, (Long) values[0])
+                        .atOffset(ZoneOffset.UTC)
+                        .format(DateTimeFormatter.ofPattern((String) values[1], Locale.ROOT));
             case SPLIT_PART ->
                 values -> TextValues.selectPart((String) values[0], (String) values[1], (Long) values[2]);
             case REGEXP_LIKE -> defineRegex(call, (regex, values) -> regex.hasMatch((String) values[0]));
