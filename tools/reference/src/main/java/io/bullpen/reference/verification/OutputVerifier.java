@@ -153,7 +153,7 @@ public final class OutputVerifier {
         // streams.
         List<List<QueryVersions>> groups = new ArrayList<>(queriesByInputs.values());
         groups.sort(Comparator.<List<QueryVersions>, Boolean>comparing(
-                        group -> group.stream().allMatch(QueryVersions::isDropped))
+                        group -> group.stream().noneMatch(QueryVersions::isRunning))
                 .thenComparingInt(group -> group.getFirst().getStreams().size()));
         Set<String> comparedTables = new HashSet<>();
         VerificationReport report = VerificationReport.createEmpty(options, omissions);

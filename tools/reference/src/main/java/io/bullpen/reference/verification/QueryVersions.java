@@ -57,6 +57,10 @@ public record QueryVersions(List<QueryEntry> entries) {
         return getNewest().query().plan().getStreams();
     }
 
+    boolean isRunning() {
+        return getNewest().endNanos() == QueryEntry.NO_END;
+    }
+
     boolean isDropped() {
         return !getNewest().isCurrent();
     }

@@ -43,9 +43,11 @@ final class SideOutputComparison {
             Set<ReadRange> ranges = new HashSet<>();
             for (QueryEntry entry : catalog.queries().values()) {
                 if (running && entry.getEntryNanos() < entry.endNanos()) {
+                    // A query from the beginning must read every record, whatever start point the engine has stored.
                     SourceSnapshot.findQueryStart(catalog, entry, table, partition)
-                            .ifPresent(start ->
-                                    ranges.add(new ReadRange(Math.max(start.offset(), firstOffset), entry.endNanos())));
+                            .map(start -> entry.query().startNanos() == Long.MIN_VALUE ? 0 : start.offset())
+                            .ifPresent(offset ->
+                                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entry.endNanos())));
                 }
             }
             requiredRanges.add(ranges);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.reference.StoredInput;
@@ -101,6 +102,18 @@ class OutputVerifierTest {
         commitSideRecord(topic);
         commitSideRecord(topic);
         assertFailure(VerificationOptions.IN_MEMORY, topic, "is a duplicate");
+    }
+
+    @Test
+    void requiresSideRecordsBelowTheStartPointOfAQueryFromTheBeginning() {
+        for (QueryEntry entry : input.getCatalog().queries().values()) {
+            input.applyChange(entry.withDataflow(0, List.of(new SourcePoint(0, 3, 300_000_000))));
+        }
+        commitRows("prices", "9 10 11 12");
+        commitSideRecord("bullpen.rejected.trades");
+        commitSideRecord("bullpen.errors");
+
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is missing");
     }
 
     @Test
