@@ -32,7 +32,7 @@ preferred step may come half a second early, which stops the phase from drifting
 
 ## Result
 
-`docs/scale.md` has the minutes. On one machine, with this change alone, checkpoints added 2% and 6% to the p99. The old
+`scale.md` has the minutes. On one machine, with this change alone, checkpoints added 2% and 6% to the p99. The old
 schedule was not measured by the new method, so the gain of the schedule itself is unknown.
 
 On 200 machines, the workers' logs give a second view. This is the time from a step's watermark to its last large commit.

@@ -39,13 +39,13 @@ and the other schemas miss their targets, and a single broker that syncs each wr
 | coordinator killed | no output pause; SQL in 10 s | longest gap of one query 181 ms; SQL after 4.1 s | `coordinator`, 5ca0db7 | met |
 | source paused for 10 s | 256 MB; no additional late record; drained in 10 s | at most 11 MiB more resident and 8 MiB more live heap per worker; 101 late records per million, where the feed delays 100 on average; 3 s | `pause-10s` | met |
 | source paused for 60 s | no further memory | at most 22 MiB more resident and 4 MiB more live heap per worker; 100 late records per million; drained in 30 s | `pause-60s` | met |
-| hot key at 8% and 50% | 1.5 times the mean, 16 to 200 workers | 1.08 to 1.44 | [hot keys](../docs/hot-keys.md#balance), [scale](../docs/scale.md) | met |
-| checkpoint across 200 x 200 | 2 s | at most 1,913 ms on 200 machines; 1,231 and 2,270 ms in two earlier runs | [scale](../docs/scale.md) | met narrowly; **missed** in one run of three |
-| | p99 within 10% of no checkpoints | 11% below; 4% above in the preceding run | [scale](../docs/scale.md#latency-with-and-without-checkpoints) | met, within the noise |
+| hot key at 8% and 50% | 1.5 times the mean, 16 to 200 workers | 1.08 to 1.44 | [hot keys](../docs/hot-keys.md#balance), [scale](#200-and-1000-nodes) | met |
+| checkpoint across 200 x 200 | 2 s | at most 1,913 ms on 200 machines; 1,231 and 2,270 ms in two earlier runs | [scale](#200-and-1000-nodes) | met narrowly; **missed** in one run of three |
+| | p99 within 10% of no checkpoints | 11% below; 4% above in the preceding run | [scale](scale.md#all-runs-with-and-without-checkpoints) | met, within the noise |
 | planner | `auto` within 10% of the best | at least 96% of the best rate | [planner](../docs/planner.md#auto-against-forced-strategies) | met |
 | scaling, 2 to 16 cores | 80% of linear | 63% | `profile-scaling-2`, `profile-scaling-16` | **missed** |
-| scaling, 200 workers | correct, within 2 s | correct; 2,445 ms; 1,493 and 1,859 ms in two earlier runs | [scale](../docs/scale.md) | **missed** in the latest run |
-| scaling, 1,000 nodes | correct, within 2 s | correct in a small sample; 2,669 ms | [scale](../docs/scale.md) | **missed** |
+| scaling, 200 workers | correct, within 2 s | correct; 2,445 ms; 1,493 and 1,859 ms in two earlier runs | [scale](#200-and-1000-nodes) | **missed** in the latest run |
+| scaling, 1,000 nodes | correct, within 2 s | correct in a small sample; 2,669 ms | [scale](#200-and-1000-nodes) | **missed** |
 | 1,000 queries, 1M keys | create or drop in 1 s; others within 2 s | 709 ms; 1,010 to 2,529 ms, at up to 500,000 events/s | [query lifecycle](../docs/query-lifecycle.md#speed-of-create-and-drop) | **missed** in one run of three |
 
 Rows whose source is another page were measured at earlier commits, except Flink's. [Guarantees](../docs/guarantees.md) has the results
@@ -219,3 +219,29 @@ against Bullpen's 2.7. Its efficiency [rose with the length of the run](measurin
 
 On a VM with 32 Zen 5 vCPUs and 64 GiB, at f0c6555, the ratio for `basic.sql` was **43, which misses the target**: 1,520,835 against
 35,512. On another such VM at e304249 it was 45, and 597 for `standard.sql`: 922,638 against 1,546. Flink needs about 23 GiB outside its heap there, so it had `--heap 32g`.
+
+## 200 and 1,000 nodes
+
+Each column is **one run**: the worst of three on 200 workers, and one of a build shortly before the release on 1,000 nodes. The kill and the pause took place during the warm-up. Their times come from progress lines that
+are 2 to 3 s apart, and their time targets were set for 12 cores on one machine.
+
+| case | target | 200 workers | 1,000 nodes, 971 of them workers |
+| --- | --- | --- | --- |
+| measured interval, after a warm-up of 200 s | | 360 s | 60 s |
+| throughput | 2M events/s | 2.00M, with a flat lag | 2.00M, with a flat lag |
+| rows equal to the reference, in a sample of the whole run | all | all 2,074,506, and 107,459 late records | all of only 569, and 43,849 late records |
+| commit latency: median, p99, maximum | | 935, 1,757, 3,103 ms | 1,366, 2,597, 2,943 ms |
+| worst query's p99 | 2 s | 2,445 ms: **missed** | 2,669 ms: **missed** |
+| 8% symbol: busiest task's rows over the mean | 1.5, up to 200 workers | 1.29 | 2.29 |
+| checkpoint, from the start of its step: mean, maximum | 2 s | 902, 1,913 ms; 37 of 68 MB | 1,432, 1,921 ms; 13 of 94 MB |
+| p99 with checkpoints | 10% above none | [11% below](scale.md#all-runs-with-and-without-checkpoints) | not measured |
+| a partition paused for 10 s: growth of the worst worker | 256 MB | 21 MiB resident; 46 MiB of heap after a collection | not measured |
+| then additional late records | none | none | |
+| then p99 under 2 s again | 10 s | at most 8 s | |
+| worker killed: output resumes; latency is back | 5 s; 10 s | about 9 s; 15 s: **missed** | about 12 s; 26 s: **missed** |
+| worker memory | fits 4 GiB | 2.2 GiB resident, with a 2 GiB heap | the same heap |
+| creating the 300 queries; then the first output | | 8 s; 16 s | 59 s; 22 s |
+
+Latency covers 50 random queries, because the one client's network cannot carry all results. Each worker compiles code on its
+one core, so on 200 workers a cold start takes 40 to 75 s to stay under 2 s. The 50% symbol was measured only
+[on one machine](../docs/hot-keys.md).

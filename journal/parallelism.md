@@ -42,3 +42,17 @@ Groups of queries divide both, but each group reads the source again, and shares
 | **A group number, chosen at creation** | Chosen. A group is what a set of streams already was: one primary, its catch-up dataflows, and side outputs that move if it stalls. |
 
 Groups get equal shares of a cluster that is too small for all. Shares in proportion to the demand would differ by two for nearly equal groups, because it is a power of two.
+
+## On real machines
+
+`docs/scale.md` has the runs. They led to three changes, none of which has been measured again:
+
+- Sixteen one-core workers fell behind the main job (`scale.md`), and 64 held it. The assumed peak now counts four times on such workers.
+- A takeover no longer restarts the observation of a backlog, because busy workers cause takeovers. I first blamed them for the slow growth, but they had ended before the backlog began.
+- Three groups on 16 workers each rounded 42.7 threads up to 48, so two workers served two groups, and one of those failed first. Shares now round to the nearest worker. The run on 15 workers had the resulting 40.
+
+The groups had 1,100, 1,000 and 900 queries. One dataflow on all 15 workers was **not run**, so the gain of groups over that is still an argument. The four workers were probably limited by
+their four brokers, whose appends took 2 s, so the ratio of 3.2 describes the whole system.
+
+**Open:** at twice the rate that 15 workers held, 16 did not degrade but collapsed. Requests took over 2 s, workers were declared lost, and the dataflows had up to 18 generations in 70 s with no output.
+The coordinator meanwhile sent 24 MB/s, and had archived about 0.8 GB, since each stalled dataflow archives the whole source. I suspect that this and the restores delay further heartbeats, but have not shown it.

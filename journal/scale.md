@@ -157,7 +157,7 @@ nothing.
 
 ### 200 workers
 
-`docs/scale.md` has the run. The worst p99 fell from 2,195 to 1,493 ms, and the drain time from 17 s to at most 9 s. These gains
+The worst p99 fell from 2,195 to 1,493 ms, and the drain time from 17 s to at most 9 s. These gains
 are not separated. Besides the checkpoint schedule, the sink's limit and a faster compressor, the run had 26 brokers in place
 of 15, and the client timed 50 queries in place of 95. Recovery from a kill took 9 s, against 6.3 s before; I did not examine why.
 
@@ -242,7 +242,7 @@ duration can be counted from the watermark. Both runs are reported.
 
 ### The run at f0c6555
 
-`docs/scale.md` has the figures. The pause, the hot symbol and both checkpoint targets held, and the mean checkpoint fell to 902 ms although
+`first-release-measurements.md` has the figures. The pause, the hot symbol and both checkpoint targets held, and the mean checkpoint fell to 902 ms although
 commits were slower. But **the worst query's p99 was 2,445 ms**. Steps were as fast as before (485 ms). The median commit took 128 ms instead of
 69, and its 90th percentile 362 instead of 141. One broker lost 24% of its CPU time throughout, against at most 16% for the busiest one before. That is a
 plausible cause and not a proven one. I did not repeat the run. The two runs cost about 230 core-hours.
@@ -277,3 +277,60 @@ These were written before the runs. One machine answers none of them, because it
 3. With default options, how many of 200 workers does the job use, and is its worst p99 within 1 s?
 4. Do four times the machines carry three times the work of 3,000 queries, and do groups beat one dataflow?
 5. How much of one slow broker's delay could a placement of partitions by writer remove?
+
+`docs/scale.md` has the figures. The round cost 257 core-hours. The second cluster had 283 nodes for five experiments at once. 1,000 nodes were to follow only
+if 200 passed with default options, which they did not.
+
+### 200 forced workers
+
+Three changes were made together, so their gains are not separated:
+
+- Bundles are counted and relayed by the thread that delivers them, and announcements forwarded. A task's thread wakes once per round instead of 27 times.
+- Fetches and the tree of progress reports each waited up to a quarter of a step, 83 ms. They now wait 40 and 20 ms.
+- The next step no longer waits until the 136 tasks without a partition have acknowledged the last one.
+
+Times are medians, with the 99th percentile in parentheses, in ms after the step's watermark was due.
+
+| run | first tasks start | last task has run stage 0 | stage 3 | has finished | a commit takes |
+| --- | --- | --- | --- | --- | --- |
+| f0c6555, before | | | | 485 | 128 |
+| 97c50cdc, 225 s | 36 (402) | 109 (509) | 277 (805) | 336 (907) | 80 (340) |
+| 9be21a19, 68 s | 45 (169) | 114 (234) | 238 (510) | 288 (562) | 80 (200) |
+
+The run of 97c50cdc is **not verified**, and has no report. I gave the cluster back 150 s into a comparison that had to read 25 GB through one tunnel. Its progress lines
+had p99s of 880 to 1,850 ms, so the 985 ms of the shorter, verified run is the better of the two.
+
+Rounds no longer dominate. The four take about 175 ms of a median of 572, and in each the slowest task computes for 11 to 29 ms. A row waits about as long for its step.
+A frontier per channel could at best save part of the remaining 85 ms, since a merge still needs every sender, so it was not built. No round was removed either. Two of the four belong to
+split keys, and without a split the 8% symbol would give its task 16 times the mean.
+
+**A kill still costs 10 s.** Both runs happened to kill task 0, which is the sequencer and a reader. Seconds count from the kill.
+
+| | 97c50cdc | 9be21a19, whose spare worker has warmed the plan |
+| --- | --- | --- |
+| generation active | 1.0 | 0.9 |
+| first step announced | 4.9 | 4.0 |
+| the replacement has begun it | 7.9 | 5.1 |
+| first output after the replay | 13.1 | 10.1 |
+
+In the first run, the surviving readers were ready after 1.4 to 2.1 s, and the replacement after 4.6. Its Kafka clients, TLS links and checkpoint reader have never run, and it has one core.
+The replay of 5 s then took 5 s, probably because the row budget starts small and every distinct committed position ends a step of four rounds. A spare that had opened its clients,
+and a first budget that follows the last generation's, are next to try.
+
+### Default options
+
+The model's 16 tasks were too few, because a task gets only part of a single core. Even among 200, one worker's task thread had 13% of it, its transport 11%, the compiler 14% and the tunnel about 30%.
+Cold workers also missed the 0.5 s after which a standby takes over, three times before the rate rose from 500,000. The count doubled 29 and 45 s after the rate had risen, each time by a restart onto
+workers that had only warmed the plan. With 64 tasks the backlog drained in a minute. `parallelism.md` has the changes that followed. Afterwards the maximum of each second was 730 to 1,150 ms, so 1 s is at best borderline.
+
+### Logs on disk
+
+2M events/s would need 57 MB/s on each link between the three brokers, and one TCP stream carried 41 MB/s. At 800,000, with 66 to 83 MB/s leaving each broker, appends took up to 1.9 s and the p99 was 7 to 15 s. CPUs
+were two thirds idle and tasks waited for the disks about 1% of the time, so the limit is the tunnels. That run was stopped. The ten minutes at 200,000 were complete, but the cluster had to be returned before their comparison ended.
+
+### Placement by writer
+
+Not built, and question 5 was not tested with a slowed broker. What the logs show is a bound. In the longer run, the 99th percentile of a step's start is 366 ms above its median, and that of a commit 260 ms. The first is the
+source, whose 64 partitions have replicas on every broker, and all writers share the position partition. So a slow broker delays every result under any placement, and with three brokers each has every partition.
+The smallest design would store, with each query, a key group per partition that follows its replicas. It could raise the share of results that a slow broker delays only once.
+A writer whose commits are slow does not hold the sequencer until it has two full steps' bytes waiting, which `ParallelismTest` covers.

@@ -63,3 +63,19 @@ rows or are neighbors in the tree. A grid later replaced it (`shuffle.md`).
 
 A link that reconnects can lose one announcement and deliver the next. The receiver would then merge two steps into one
 and commit without the rows that others sent for the first. A task therefore ignores an announcement out of sequence.
+
+## The interval follows the latency target
+
+Steps of 100 ms shared commits that were about 400 ms apart, so they only made batches smaller. The default is now a quarter of the target. A step that fills the row budget
+used to commit at once. At a steady high rate that is every step, so it now does so only if its rows were already waiting. Single verified runs on 8 vCPUs, in this order:
+
+| case | step, ms | worker cores | broker cores | worst p99, ms |
+| --- | --- | --- | --- | --- |
+| default local cluster, 500,000 events/s | 250 | 2.40 | 2.19 | 4,643, after a recovery |
+| | 100 | 2.54 | 2.10 | 1,055 |
+| | 250, twice | 1.65, 1.86 | 1.75, 2.05 | 678, 813 |
+| three brokers, 250,000 events/s, JSON | 250 | 1.02 | 4.06 | 1,269 |
+| | 100 | 1.12 | 4.00 | 2,165 |
+| | 250 | 0.82 | 3.25 | 1,169 |
+
+Later runs on a VM were cheaper in every process, so the workers' gain is somewhere between 5 and 30%.

@@ -84,7 +84,11 @@ final class Sampler {
 
     Map<String, Integer> countWorkersByRole() throws SQLException {
         Map<String, Integer> counts = new TreeMap<>();
-        cluster.visitRows("SHOW WORKERS", row -> counts.merge(row.getString("role"), 1, Integer::sum));
+        cluster.visitRows("SHOW WORKERS", row -> {
+            if (!row.getString("state").equals("failed")) {
+                counts.merge(row.getString("role"), 1, Integer::sum);
+            }
+        });
         return counts;
     }
 
