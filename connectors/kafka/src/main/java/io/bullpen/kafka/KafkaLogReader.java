@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -173,7 +174,7 @@ final class KafkaLogReader implements LogReader {
             }
             brokersWithRecords.clear();
             replicas.clearFollowers();
-            leaderCheckTimer.updateAndReset(LEADER_CHECK_MILLIS);
+            leaderCheckTimer.updateAndReset(session.getClient().isRequestQuotaExceeded() ? LogService.THROTTLED_POLL_DELAY_MILLIS : LEADER_CHECK_MILLIS);
         }
     }
 

@@ -263,8 +263,9 @@ public final class KafkaLogService implements LogService {
         }));
     }
 
-    @Override
-    public boolean isFetchQuotaExceeded() {
+    @Override public boolean isRequestQuotaExceeded() { return health.isRequestQuotaExceeded(); }
+
+@Override public boolean isFetchQuotaExceeded() {
         return health.isFetchQuotaExceeded();
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -154,11 +155,17 @@ public final class BrokerClient implements AutoCloseable {
         sleepUnlessCancelled(throttle.getWriteDelayMillis());
     }
 
-    /** Waits as if a quota had delayed {@code request} by {@code delayMillis}. */
-    void extendThrottle(ApiKeys request, int delayMillis) {
-        throttle.recordDelay(request, delayMillis);
-        sleepUnlessCancelled(delayMillis);
-    }
+    /** Waits before a fetch, as if a quota had delayed it, for as long as the process backs off from a request quota. */
+void awaitRequestQuota() {
+// Without jitter, one reader could always arrive just after the others have used the quota.
+int backoffMillis = (int) (health.getFetchBackoffMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+if (backoffMillis > 0) {
+throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
+sleepUnlessCancelled(backoffMillis);
+}
+}
+
+public boolean isRequestQuotaExceeded() { return health.isRequestQuotaExceeded(); }
 
     void resetTimeout() {
         timeoutDoublingCount = 0;

@@ -28,19 +28,29 @@ import org.slf4j.LoggerFactory;
 public final class BrokerHealth {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
     private static final int THROTTLE_WARNING_INTERVAL_MILLIS = 60_000;
-    private static final int REQUEST_QUOTA_MEMORY_MILLIS = 5000;
+    private static final int REQUEST_QUOTA_MEMORY_MILLIS = 20_000;
 
     /** Exceeds the 11 s over which a broker measures a rate. */
     private static final int FETCH_QUOTA_MEMORY_MILLIS = 15_000;
 
-    private static final int FAILURE_MEMORY_MILLIS = 60_000;
+    private static final int MAX_BACKOFF_MILLIS = 8000;
+
+/** Each delay of a request quota adds this multiple of itself to the backoff. */
+private static final int BACKOFF_GROWTH_FACTOR = 4;
+
+/** The backoff falls by the elapsed time, divided by this. */
+private static final int BACKOFF_DECAY_DIVISOR = 2;
+
+private static final int FAILURE_MEMORY_MILLIS = 60_000;
     private static final int PROBE_INTERVAL_MILLIS = 250;
     private static final int PROBE_DURATION_MILLIS = 1000;
 
     /** A single broker may omit a live one because it is itself cut off from the controller. */
     private static final int MIN_OMISSION_COUNT = 2;
 
-    private final AdminClientConfig configuration;
+    private static final Set<ApiKeys> REQUESTS_WITH_OWN_QUOTA = Set.of(ApiKeys.PRODUCE, ApiKeys.CREATE_TOPICS, ApiKeys.DELETE_TOPICS);
+
+private final AdminClientConfig configuration;
     private final Map<String, Long> failureExpiryMillisByAddress = new ConcurrentHashMap<>();
     private final Map<String, Node> brokersByAddress = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> membersByReporter = new HashMap<>();
@@ -50,6 +60,8 @@ public final class BrokerHealth {
     private volatile long probeEndMillis;
     private volatile long requestQuotaEndMillis = Long.MIN_VALUE;
     private volatile long fetchQuotaEndMillis = Long.MIN_VALUE;
+private volatile long backoffEndMillis = Long.MIN_VALUE;
+private int lastDelayMillis;
 
     public BrokerHealth(AdminClientConfig configuration) {
         this.configuration = configuration;
@@ -67,10 +79,15 @@ public final class BrokerHealth {
     synchronized void recordThrottle(BrokerCall call, int delayMillis) {
         long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
         ApiKeys request = call.getRequest().apiKey();
-        if (request == ApiKeys.FETCH) {
+        // Only a request quota limits its delay, to the whole seconds of quota.window.size.seconds.
+boolean isAtDelayLimit = delayMillis == lastDelayMillis && delayMillis % 1000 == 0;
+lastDelayMillis = delayMillis;
+if (request == ApiKeys.FETCH && !isAtDelayLimit) {
             fetchQuotaEndMillis = Math.max(fetchQuotaEndMillis, nowMillis + delayMillis + FETCH_QUOTA_MEMORY_MILLIS);
-        } else if (request != ApiKeys.PRODUCE) {
+        } else if (!REQUESTS_WITH_OWN_QUOTA.contains(request)) {
             requestQuotaEndMillis = nowMillis + REQUEST_QUOTA_MEMORY_MILLIS;
+long backoffMillis = Math.min(getFetchBackoffMillis() + (long) BACKOFF_GROWTH_FACTOR * delayMillis, MAX_BACKOFF_MILLIS);
+backoffEndMillis = nowMillis + BACKOFF_DECAY_DIVISOR * backoffMillis;
         }
         if (nowMillis >= nextWarningMillisByRequest.getOrDefault(request, nowMillis)) {
             nextWarningMillisByRequest.put(request, nowMillis + THROTTLE_WARNING_INTERVAL_MILLIS);
@@ -84,11 +101,23 @@ public final class BrokerHealth {
 
     /** Returns true if fetches were recently delayed and other requests were not, which a request quota would delay too. */
     public boolean isFetchQuotaExceeded() {
-        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
-        return nowMillis < fetchQuotaEndMillis && nowMillis - FETCH_QUOTA_MEMORY_MILLIS >= requestQuotaEndMillis;
-    }
+return MonotonicTime.INSTANCE.hiResClockMs() < fetchQuotaEndMillis && !isRequestQuotaExceeded();
+}
 
-    synchronized boolean hasThrottled(ApiKeys request) {
+public boolean isRequestQuotaExceeded() {
+return MonotonicTime.INSTANCE.hiResClockMs() < requestQuotaEndMillis;
+}
+
+    /**
+ * Refused fetches count towards a request quota, whose own delay is at most a second however far it is exceeded. All
+ * readers share one backoff, because those with a shorter one would starve the others.
+ */
+int getFetchBackoffMillis() {
+long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+return (int) (Math.max(nowMillis, backoffEndMillis) - nowMillis) / BACKOFF_DECAY_DIVISOR;
+}
+
+synchronized boolean hasThrottled(ApiKeys request) {
         return nextWarningMillisByRequest.containsKey(request);
     }
 
@@ -110,7 +139,7 @@ public final class BrokerHealth {
     /** Asks every known broker for the members, repeatedly and in the background, until shortly after the last call. */
     void probeBrokers() {
         // A request quota makes calls slow too, and probes would exceed it further.
-        if (MonotonicTime.INSTANCE.hiResClockMs() < requestQuotaEndMillis) {
+        if (isRequestQuotaExceeded()) {
             return;
         }
         probeEndMillis = MonotonicTime.INSTANCE.hiResClockMs() + PROBE_DURATION_MILLIS;

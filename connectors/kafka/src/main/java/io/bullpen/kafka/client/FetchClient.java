@@ -22,16 +22,15 @@ import org.apache.kafka.common.utils.Timer;
 
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
-    /** A broker returns at least one batch, whatever the limit is. */
-    private static final int MIN_RESPONSE_BYTES = 1 << 10;
+    /** A broker returns at least one batch, whatever the limit is. Below this size, headers take much of a quota. */
+private static final int MIN_RESPONSE_BYTES = 4 << 10;
 
     private static final int SMALL_RESPONSE_BYTES = 16 << 10;
     private static final int PAUSE_MILLIS = 250;
-    private static final int MAX_BACKOFF_MILLIS = 10_000;
+    
     private static final int REFUSAL_MEMORY_MILLIS = 30_000;
 
-    /** An earlier backoff would leave the quota to the readers that were refused least. */
-    private static final int MAX_REFUSALS_WITHOUT_BACKOFF = 20;
+    
 
     private final BrokerSession session;
     private final long maxThrottleMillis;
@@ -42,8 +41,11 @@ public final class FetchClient {
      */
     private long maxResponseBytes = Integer.MAX_VALUE;
 
-    private final Timer refusalMemory = MonotonicTime.INSTANCE.timer(0);
+    
+
+private final Timer refusalMemory = MonotonicTime.INSTANCE.timer(0);
     private boolean lastResponseSmall;
+private boolean atEndOfLog;
 
     /** A partition as fetch responses name it. */
     public record PartitionId(Uuid topicId, int index) {}
@@ -79,15 +81,10 @@ public final class FetchClient {
             // The headers of frequent small responses would use the quota of the readers that are behind.
             MonotonicTime.INSTANCE.sleep(PAUSE_MILLIS);
         }
-        maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
-        for (int refusalCount = 0; !pending.isEmpty(); refusalCount++) {
-            if (refusalCount > 0) {
-                onRefusal(refusalCount);
-            }
-            pending.values()
-                    .forEach(request -> request.setMaxBytes((int) Math.min(request.maxBytes(), maxResponseBytes)));
-            // The client delays a request until the throttle time of its connection has passed.
-            session.callEachBroker(pending, FetchRequest.SimpleBuilder::new, FetchResponse.class)
+        if (atEndOfLog) { session.getClient().awaitRequestQuota(); }
+while (!pending.isEmpty()) {
+// The client delays a request until the throttle time of its connection has passed.
+session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
                     .forEach((broker, response) -> {
                         response.error().maybeThrow();
                         if (response.throttleTimeMs() == 0
@@ -96,8 +93,12 @@ public final class FetchClient {
                             collectAnswers(response, answers);
                         }
                     });
-        }
-        lastResponseSmall =
+if (!pending.isEmpty()) { onRefusal(); }
+}
+maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
+int partitionMaxBytes = requests.values().stream().flatMap(request -> request.topics().stream()).flatMap(topic -> topic.partitions().stream()).mapToInt(FetchPartition::partitionMaxBytes).min().orElse(0);
+atEndOfLog = answers.values().stream().allMatch(answer -> FetchResponse.recordsSize(answer) < partitionMaxBytes / 2);
+lastResponseSmall =
                 answers.values().stream().mapToLong(FetchResponse::recordsSize).sum()
                         < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
@@ -117,7 +118,11 @@ public final class FetchClient {
         return FetchResponse.recordsOrFail(answer);
     }
 
-    private void onRefusal(int refusalCount) {
+    private FetchRequest.SimpleBuilder buildRequest(FetchRequestData request) {
+return new FetchRequest.SimpleBuilder(request.maxBytes() > maxResponseBytes ? request.duplicate().setMaxBytes((int) maxResponseBytes) : request);
+}
+
+private void onRefusal() {
         if (session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
             throw new LogException(
                     LogException.Reason.UNAVAILABLE,
@@ -125,14 +130,14 @@ public final class FetchClient {
                             .formatted(maxThrottleMillis),
                     null);
         }
-        // Under a request quota, few large responses get the furthest.
-        maxResponseBytes = session.getClient().isFetchQuotaExceeded() ? MIN_RESPONSE_BYTES : Integer.MAX_VALUE;
-        refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
-        if (refusalCount > MAX_REFUSALS_WITHOUT_BACKOFF) {
-            // Refused requests count towards a request quota, whose delay is at most a second however high the rate is.
-            int backoffMillis = (refusalCount - MAX_REFUSALS_WITHOUT_BACKOFF) * PAUSE_MILLIS;
-            session.getClient().extendThrottle(ApiKeys.FETCH, Math.min(backoffMillis, MAX_BACKOFF_MILLIS));
-        }
+        if (session.getClient().isFetchQuotaExceeded()) {
+maxResponseBytes = MIN_RESPONSE_BYTES;
+refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
+} else {
+// Under a request quota, few large responses transfer the most.
+maxResponseBytes = Integer.MAX_VALUE;
+session.getClient().awaitRequestQuota();
+}
     }
 
     private static void collectAnswers(FetchResponse response, Map<PartitionId, PartitionData> answers) {

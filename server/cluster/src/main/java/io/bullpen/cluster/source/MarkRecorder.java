@@ -22,7 +22,7 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
     private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
     public void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> {
+        term.repeatWithDelay(() -> log.getPollDelayMillis(POLL_MILLIS), () -> {
             Catalog catalog = control.getCatalog();
             return Futures.collectAll(catalog.dataflows().values().stream()
                     .flatMap(dataflow ->

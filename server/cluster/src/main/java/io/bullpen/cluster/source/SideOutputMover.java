@@ -68,7 +68,8 @@ public final class SideOutputMover {
             if (isFinishedPass(dataflow, table)) {
                 return finishPass(dataflow, table);
             }
-            if (isBehind(dataflow, table, earlier)) {
+            // Under a request quota, the readers of a pass would only put the owner further behind.
+if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isRequestQuotaExceeded())) {
                 return releaseOffsets(dataflow.id(), table);
             }
         }

@@ -81,7 +81,7 @@ public final class SourceArchiver {
             busy = true;
             term.whenDone(
                     runPass(),
-                    hasBacklog -> term.schedule(hasBacklog ? backoff.computePauseMillis() : 0, () -> {
+                    hasBacklog -> term.schedule(log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
                         busy = false;
                         if (hasBacklog) {
                             startPass();

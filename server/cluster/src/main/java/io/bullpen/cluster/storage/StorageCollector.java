@@ -56,8 +56,7 @@ public final class StorageCollector {
     }
 
     public void start() {
-        term.repeatWithDelay(
-                POLL_MILLIS,
+        term.repeatWithDelay(() -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> log.listOffsets(namespace.getPositionPartition().topic())
                         .thenComposeAsync(offsets -> collectStorage(offsets.getFirst()), term)
                         .whenComplete((_, failure) -> {

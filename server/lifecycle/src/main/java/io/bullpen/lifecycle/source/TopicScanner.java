@@ -27,6 +27,9 @@ final class TopicScanner {
     /** Statements run one at a time, so one that waits for a quota would also block those that reduce the load. */
     private static final int MAX_THROTTLE_MILLIS = 10_000;
 
+/** Replaces that limit if the quota is exceeded before the scan, whose bytes then delay the running queries. */
+private static final int MAX_CONTENDED_THROTTLE_MILLIS = 2000;
+
     private final StreamEntry stream;
     private final LogReader reader;
     private final RegistryTransport registry;
@@ -82,7 +85,7 @@ final class TopicScanner {
             List<OffsetRange> ranges,
             Vector[] columns,
             Visitor visitor) {
-        LogReader reader = log.openReader(MAX_THROTTLE_MILLIS);
+        LogReader reader = log.openReader(log.isFetchQuotaExceeded() ? MAX_CONTENDED_THROTTLE_MILLIS : MAX_THROTTLE_MILLIS);
         TopicScanner scanner =
                 new TopicScanner(stream, reader, log.getRegistryTransport(), executor, ranges, columns, visitor);
         scanner.fetchRemaining();
