@@ -70,6 +70,7 @@ the restart too. It was rejected, because a consumer that follows the query to i
 
 The coordinator also waited 0.6 s to see whether a worker had died. A failure that names a topic no longer waits.
 Four deletions among 304 queries then stalled the others for a median of 2.0 s and at most 6.2 s, in one run on a shared machine.
+The leader also looked up each of the 304 topics on a connection of its own, and now sends one request. The fence, the restore and the replay remain.
 
 ## Resuming a replacement
 

@@ -52,3 +52,27 @@ The fetch quota of that seed then passed in 82 s and 95 s, in two runs without a
 Three more runs had a second query group, which reads the source too, so the quota was 40% of the need. One on an overloaded machine **failed**.
 The others passed in 111 s and 119 s with complete audits. The last released no side outputs under the quota, which gained nothing and was dropped.
 A request quota of 1% passed once, with a stall of 60 s. Another run, on a shared machine, **had not recovered** after four minutes.
+
+## What uses a quota
+
+These runs logged every response with its delay and size. They had seed 51804, 304 queries, 2,000 trades/s, 300 MB heaps and only the
+first JIT tier, on 8 cores with a load average of 40 to 80. There, 1% of a request thread was about three requests per second.
+
+The fetch quota was used to 94% or more, so waste was a wrong guess. Two query groups need 137 kB/s of the 61 kB/s that it allows. But one `CREATE QUERY`
+took half of the quota for 10 s and then failed, so a scan now fails after 2 s if the quota was exceeded before it. At the response limit of 1 KiB,
+60% of the fetches were refused, and the limit is now 4 KiB.
+
+Under a request quota, brokers serve every request except fetches. So whatever else the nodes send must stay below the quota, or nothing is read.
+The code also showed that a worker which only fetches took that quota for one on bytes after 20 s, and asked for one batch at a time.
+Two equal delays of whole seconds now identify it.
+
+| change before the run | requests/s | outcome |
+| --- | ---: | --- |
+| no quota | 204 | |
+| Each reader doubles its own backoff at a refusal | 16 to 18 | **Stopped** after three minutes. Lookups of the coordinators were two thirds of the requests |
+| Periodic lookups every 30 s | 9 to 16 | **Stopped** likewise. Readers with a short backoff starved the others, and the uneven progress started two passes for side outputs |
+| One backoff per process, with jitter; no such passes; fewer confirmations of leaders | 7 to 8 | **Failed**. Two brokers were mostly below the quota, but the third stayed above it at 2.8 requests per second |
+| A backoff of at most 16 s instead of 8 | | Not run |
+
+The leader's transactions, mostly its lease, were then 78 of the 184 requests to the busiest broker. A longer lease was not built,
+because a standby that talks to other brokers does not see the quota, and would take over.

@@ -87,6 +87,8 @@ that leave the old generation full count as exhaustion too.
 The survivor of the kill still exhausted its heap, because its steps and read-ahead kept their size while indexes filled the heap.
 They now shrink with the account, and one worker of 160 MiB then finished with all the state and verified output, in one run of 344 s.
 Stress seeds 0 to 11 passed without a worker's exit. In eleven of them, a task stopped at least once, which restarts the unrelated query too.
+Unreserved allocations were suspected. But in a rerun of seeds 0 to 2, all 15 stops were the limit on the distinct values of one key, and no heap ran out.
+Suspending at three quarters of that limit was written and dropped: with two or more threads, the limit on memory that cannot be evicted comes first anyway.
 
 ## When a worker must exit
 

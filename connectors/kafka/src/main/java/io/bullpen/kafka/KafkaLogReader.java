@@ -1,11 +1,11 @@
 package io.bullpen.kafka;
 
-import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.TopicDescription;
@@ -174,7 +174,10 @@ final class KafkaLogReader implements LogReader {
             }
             brokersWithRecords.clear();
             replicas.clearFollowers();
-            leaderCheckTimer.updateAndReset(session.getClient().isRequestQuotaExceeded() ? LogService.THROTTLED_POLL_DELAY_MILLIS : LEADER_CHECK_MILLIS);
+            leaderCheckTimer.updateAndReset(
+                    session.getClient().isRequestQuotaExceeded()
+                            ? LogService.THROTTLED_POLL_DELAY_MILLIS
+                            : LEADER_CHECK_MILLIS);
         }
     }
 

@@ -263,9 +263,13 @@ public final class KafkaLogService implements LogService {
         }));
     }
 
-    @Override public boolean isRequestQuotaExceeded() { return health.isRequestQuotaExceeded(); }
+    @Override
+    public boolean isRequestQuotaExceeded() {
+        return health.isRequestQuotaExceeded();
+    }
 
-@Override public boolean isFetchQuotaExceeded() {
+    @Override
+    public boolean isFetchQuotaExceeded() {
         return health.isFetchQuotaExceeded();
     }
 

@@ -1,11 +1,11 @@
 package io.bullpen.environment;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -50,11 +50,11 @@ public final class Scope extends DelegatingScheduler implements AutoCloseable {
     /** Starts {@code attempt} after {@code delayMillis}, and again that long after each success or failure. */
     public void repeatWithDelay(long delayMillis, Supplier<CompletableFuture<?>> attempt) {
         repeatWithDelay(() -> delayMillis, attempt);
-}
+    }
 
-public void repeatWithDelay(LongSupplier delayMillis, Supplier<CompletableFuture<?>> attempt) {
-Runnable repeat = () -> repeatWithDelay(delayMillis, attempt);
-schedule(delayMillis.getAsLong(), () -> whenDone(attempt.get(), _ -> repeat.run(), _ -> repeat.run()));
+    public void repeatWithDelay(LongSupplier delayMillis, Supplier<CompletableFuture<?>> attempt) {
+        Runnable repeat = () -> repeatWithDelay(delayMillis, attempt);
+        schedule(delayMillis.getAsLong(), () -> whenDone(attempt.get(), _ -> repeat.run(), _ -> repeat.run()));
     }
 
     /** Passes the result of {@code future} to {@code action} in this scope, or fails the scope. */

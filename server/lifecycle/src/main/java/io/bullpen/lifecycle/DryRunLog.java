@@ -92,9 +92,13 @@ final class DryRunLog implements LogService {
         return RegistryClient.withoutRegistration(log.getRegistryTransport());
     }
 
-    @Override public boolean isRequestQuotaExceeded() { return log.isRequestQuotaExceeded(); }
+    @Override
+    public boolean isRequestQuotaExceeded() {
+        return log.isRequestQuotaExceeded();
+    }
 
-@Override public boolean isFetchQuotaExceeded() {
+    @Override
+    public boolean isFetchQuotaExceeded() {
         return log.isFetchQuotaExceeded();
     }
 

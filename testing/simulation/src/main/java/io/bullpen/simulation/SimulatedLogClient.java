@@ -103,9 +103,13 @@ final class SimulatedLogClient implements LogService {
         return log.getRegistry();
     }
 
-    @Override public boolean isRequestQuotaExceeded() { return false; }
+    @Override
+    public boolean isRequestQuotaExceeded() {
+        return false;
+    }
 
-@Override public boolean isFetchQuotaExceeded() {
+    @Override
+    public boolean isFetchQuotaExceeded() {
         return log.hasQuota();
     }
 

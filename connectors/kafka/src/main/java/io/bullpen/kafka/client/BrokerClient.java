@@ -1,6 +1,5 @@
 package io.bullpen.kafka.client;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientResponse;
@@ -156,16 +156,19 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     /** Waits before a fetch, as if a quota had delayed it, for as long as the process backs off from a request quota. */
-void awaitRequestQuota() {
-// Without jitter, one reader could always arrive just after the others have used the quota.
-int backoffMillis = (int) (health.getFetchBackoffMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
-if (backoffMillis > 0) {
-throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
-sleepUnlessCancelled(backoffMillis);
-}
-}
+    void awaitRequestQuota() {
+        // Without jitter, one reader could always arrive just after the others have used the quota.
+        int backoffMillis = (int)
+                (health.getFetchBackoffMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+        if (backoffMillis > 0) {
+            throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
+            sleepUnlessCancelled(backoffMillis);
+        }
+    }
 
-public boolean isRequestQuotaExceeded() { return health.isRequestQuotaExceeded(); }
+    public boolean isRequestQuotaExceeded() {
+        return health.isRequestQuotaExceeded();
+    }
 
     void resetTimeout() {
         timeoutDoublingCount = 0;

@@ -28,29 +28,30 @@ import org.slf4j.LoggerFactory;
 public final class BrokerHealth {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerHealth.class);
     private static final int THROTTLE_WARNING_INTERVAL_MILLIS = 60_000;
-    private static final int REQUEST_QUOTA_MEMORY_MILLIS = 20_000;
+    private static final int REQUEST_QUOTA_MEMORY_MILLIS = 30_000;
 
     /** Exceeds the 11 s over which a broker measures a rate. */
     private static final int FETCH_QUOTA_MEMORY_MILLIS = 15_000;
 
-    private static final int MAX_BACKOFF_MILLIS = 8000;
+    private static final int MAX_BACKOFF_MILLIS = 16_000;
 
-/** Each delay of a request quota adds this multiple of itself to the backoff. */
-private static final int BACKOFF_GROWTH_FACTOR = 4;
+    /** Each delay of a request quota adds this multiple of itself to the backoff. */
+    private static final int BACKOFF_GROWTH_FACTOR = 6;
 
-/** The backoff falls by the elapsed time, divided by this. */
-private static final int BACKOFF_DECAY_DIVISOR = 2;
+    /** The backoff falls by the elapsed time, divided by this. */
+    private static final int BACKOFF_DECAY_DIVISOR = 2;
 
-private static final int FAILURE_MEMORY_MILLIS = 60_000;
+    private static final int FAILURE_MEMORY_MILLIS = 60_000;
     private static final int PROBE_INTERVAL_MILLIS = 250;
     private static final int PROBE_DURATION_MILLIS = 1000;
 
     /** A single broker may omit a live one because it is itself cut off from the controller. */
     private static final int MIN_OMISSION_COUNT = 2;
 
-    private static final Set<ApiKeys> REQUESTS_WITH_OWN_QUOTA = Set.of(ApiKeys.PRODUCE, ApiKeys.CREATE_TOPICS, ApiKeys.DELETE_TOPICS);
+    private static final Set<ApiKeys> REQUESTS_WITH_OWN_QUOTA =
+            Set.of(ApiKeys.PRODUCE, ApiKeys.CREATE_TOPICS, ApiKeys.DELETE_TOPICS);
 
-private final AdminClientConfig configuration;
+    private final AdminClientConfig configuration;
     private final Map<String, Long> failureExpiryMillisByAddress = new ConcurrentHashMap<>();
     private final Map<String, Node> brokersByAddress = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> membersByReporter = new HashMap<>();
@@ -60,8 +61,8 @@ private final AdminClientConfig configuration;
     private volatile long probeEndMillis;
     private volatile long requestQuotaEndMillis = Long.MIN_VALUE;
     private volatile long fetchQuotaEndMillis = Long.MIN_VALUE;
-private volatile long backoffEndMillis = Long.MIN_VALUE;
-private int lastDelayMillis;
+    private volatile long backoffEndMillis = Long.MIN_VALUE;
+    private int lastDelayMillis;
 
     public BrokerHealth(AdminClientConfig configuration) {
         this.configuration = configuration;
@@ -80,14 +81,15 @@ private int lastDelayMillis;
         long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
         ApiKeys request = call.getRequest().apiKey();
         // Only a request quota limits its delay, to the whole seconds of quota.window.size.seconds.
-boolean isAtDelayLimit = delayMillis == lastDelayMillis && delayMillis % 1000 == 0;
-lastDelayMillis = delayMillis;
-if (request == ApiKeys.FETCH && !isAtDelayLimit) {
+        boolean isAtDelayLimit = delayMillis == lastDelayMillis && delayMillis % 1000 == 0;
+        lastDelayMillis = delayMillis;
+        if (request == ApiKeys.FETCH && !isAtDelayLimit) {
             fetchQuotaEndMillis = Math.max(fetchQuotaEndMillis, nowMillis + delayMillis + FETCH_QUOTA_MEMORY_MILLIS);
         } else if (!REQUESTS_WITH_OWN_QUOTA.contains(request)) {
             requestQuotaEndMillis = nowMillis + REQUEST_QUOTA_MEMORY_MILLIS;
-long backoffMillis = Math.min(getFetchBackoffMillis() + (long) BACKOFF_GROWTH_FACTOR * delayMillis, MAX_BACKOFF_MILLIS);
-backoffEndMillis = nowMillis + BACKOFF_DECAY_DIVISOR * backoffMillis;
+            long backoffMillis =
+                    Math.min(getFetchBackoffMillis() + (long) BACKOFF_GROWTH_FACTOR * delayMillis, MAX_BACKOFF_MILLIS);
+            backoffEndMillis = nowMillis + BACKOFF_DECAY_DIVISOR * backoffMillis;
         }
         if (nowMillis >= nextWarningMillisByRequest.getOrDefault(request, nowMillis)) {
             nextWarningMillisByRequest.put(request, nowMillis + THROTTLE_WARNING_INTERVAL_MILLIS);
@@ -101,23 +103,23 @@ backoffEndMillis = nowMillis + BACKOFF_DECAY_DIVISOR * backoffMillis;
 
     /** Returns true if fetches were recently delayed and other requests were not, which a request quota would delay too. */
     public boolean isFetchQuotaExceeded() {
-return MonotonicTime.INSTANCE.hiResClockMs() < fetchQuotaEndMillis && !isRequestQuotaExceeded();
-}
+        return MonotonicTime.INSTANCE.hiResClockMs() < fetchQuotaEndMillis && !isRequestQuotaExceeded();
+    }
 
-public boolean isRequestQuotaExceeded() {
-return MonotonicTime.INSTANCE.hiResClockMs() < requestQuotaEndMillis;
-}
+    public boolean isRequestQuotaExceeded() {
+        return MonotonicTime.INSTANCE.hiResClockMs() < requestQuotaEndMillis;
+    }
 
     /**
- * Refused fetches count towards a request quota, whose own delay is at most a second however far it is exceeded. All
- * readers share one backoff, because those with a shorter one would starve the others.
- */
-int getFetchBackoffMillis() {
-long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
-return (int) (Math.max(nowMillis, backoffEndMillis) - nowMillis) / BACKOFF_DECAY_DIVISOR;
-}
+     * Refused fetches count towards a request quota, whose own delay is at most a second however far it is exceeded. All
+     * readers share one backoff, because those with a shorter one would starve the others.
+     */
+    int getFetchBackoffMillis() {
+        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        return (int) (Math.max(nowMillis, backoffEndMillis) - nowMillis) / BACKOFF_DECAY_DIVISOR;
+    }
 
-synchronized boolean hasThrottled(ApiKeys request) {
+    synchronized boolean hasThrottled(ApiKeys request) {
         return nextWarningMillisByRequest.containsKey(request);
     }
 

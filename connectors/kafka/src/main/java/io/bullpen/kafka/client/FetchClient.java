@@ -13,7 +13,6 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -23,14 +22,12 @@ import org.apache.kafka.common.utils.Timer;
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
     /** A broker returns at least one batch, whatever the limit is. Below this size, headers take much of a quota. */
-private static final int MIN_RESPONSE_BYTES = 4 << 10;
+    private static final int MIN_RESPONSE_BYTES = 4 << 10;
 
     private static final int SMALL_RESPONSE_BYTES = 16 << 10;
     private static final int PAUSE_MILLIS = 250;
-    
-    private static final int REFUSAL_MEMORY_MILLIS = 30_000;
 
-    
+    private static final int REFUSAL_MEMORY_MILLIS = 30_000;
 
     private final BrokerSession session;
     private final long maxThrottleMillis;
@@ -41,11 +38,9 @@ private static final int MIN_RESPONSE_BYTES = 4 << 10;
      */
     private long maxResponseBytes = Integer.MAX_VALUE;
 
-    
-
-private final Timer refusalMemory = MonotonicTime.INSTANCE.timer(0);
+    private final Timer refusalMemory = MonotonicTime.INSTANCE.timer(0);
     private boolean lastResponseSmall;
-private boolean atEndOfLog;
+    private boolean atEndOfLog;
 
     /** A partition as fetch responses name it. */
     public record PartitionId(Uuid topicId, int index) {}
@@ -81,10 +76,12 @@ private boolean atEndOfLog;
             // The headers of frequent small responses would use the quota of the readers that are behind.
             MonotonicTime.INSTANCE.sleep(PAUSE_MILLIS);
         }
-        if (atEndOfLog) { session.getClient().awaitRequestQuota(); }
-while (!pending.isEmpty()) {
-// The client delays a request until the throttle time of its connection has passed.
-session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
+        if (atEndOfLog) {
+            session.getClient().awaitRequestQuota();
+        }
+        while (!pending.isEmpty()) {
+            // The client delays a request until the throttle time of its connection has passed.
+            session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
                     .forEach((broker, response) -> {
                         response.error().maybeThrow();
                         if (response.throttleTimeMs() == 0
@@ -93,12 +90,20 @@ session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
                             collectAnswers(response, answers);
                         }
                     });
-if (!pending.isEmpty()) { onRefusal(); }
-}
-maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
-int partitionMaxBytes = requests.values().stream().flatMap(request -> request.topics().stream()).flatMap(topic -> topic.partitions().stream()).mapToInt(FetchPartition::partitionMaxBytes).min().orElse(0);
-atEndOfLog = answers.values().stream().allMatch(answer -> FetchResponse.recordsSize(answer) < partitionMaxBytes / 2);
-lastResponseSmall =
+            if (!pending.isEmpty()) {
+                onRefusal();
+            }
+        }
+        maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
+        int partitionMaxBytes = requests.values().stream()
+                .flatMap(request -> request.topics().stream())
+                .flatMap(topic -> topic.partitions().stream())
+                .mapToInt(FetchPartition::partitionMaxBytes)
+                .min()
+                .orElse(0);
+        atEndOfLog =
+                answers.values().stream().allMatch(answer -> FetchResponse.recordsSize(answer) < partitionMaxBytes / 2);
+        lastResponseSmall =
                 answers.values().stream().mapToLong(FetchResponse::recordsSize).sum()
                         < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
@@ -119,10 +124,13 @@ lastResponseSmall =
     }
 
     private FetchRequest.SimpleBuilder buildRequest(FetchRequestData request) {
-return new FetchRequest.SimpleBuilder(request.maxBytes() > maxResponseBytes ? request.duplicate().setMaxBytes((int) maxResponseBytes) : request);
-}
+        return new FetchRequest.SimpleBuilder(
+                request.maxBytes() > maxResponseBytes
+                        ? request.duplicate().setMaxBytes((int) maxResponseBytes)
+                        : request);
+    }
 
-private void onRefusal() {
+    private void onRefusal() {
         if (session.getClient().getThrottle().getTotalMillis() > maxThrottleMillis) {
             throw new LogException(
                     LogException.Reason.UNAVAILABLE,
@@ -131,13 +139,13 @@ private void onRefusal() {
                     null);
         }
         if (session.getClient().isFetchQuotaExceeded()) {
-maxResponseBytes = MIN_RESPONSE_BYTES;
-refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
-} else {
-// Under a request quota, few large responses transfer the most.
-maxResponseBytes = Integer.MAX_VALUE;
-session.getClient().awaitRequestQuota();
-}
+            maxResponseBytes = MIN_RESPONSE_BYTES;
+            refusalMemory.updateAndReset(REFUSAL_MEMORY_MILLIS);
+        } else {
+            // Under a request quota, few large responses transfer the most.
+            maxResponseBytes = Integer.MAX_VALUE;
+            session.getClient().awaitRequestQuota();
+        }
     }
 
     private static void collectAnswers(FetchResponse response, Map<PartitionId, PartitionData> answers) {

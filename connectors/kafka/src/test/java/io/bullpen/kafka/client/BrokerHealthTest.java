@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BrokerHealthTest {
     @ParameterizedTest
     @CsvSource({"1000, 1000, true", "2000, 2000, true", "140, 1000, false", "140, 140, false"})
-    void recognizesARequestQuotaFromRefusedFetchesAlone(int firstDelayMillis, int secondDelayMillis, boolean isRequestQuota) {
+    void recognizesARequestQuotaFromRefusedFetchesAlone(
+            int firstDelayMillis, int secondDelayMillis, boolean isRequestQuota) {
         BrokerHealth health = new BrokerHealth(new AdminClientConfig(Map.of("bootstrap.servers", "unused.invalid:1")));
         BrokerCall fetch = new BrokerCall(Node.noNode(), new FetchRequest.SimpleBuilder(new FetchRequestData()));
 
@@ -22,6 +23,6 @@ class BrokerHealthTest {
 
         assertThat(health.isRequestQuotaExceeded()).isEqualTo(isRequestQuota);
         assertThat(health.isFetchQuotaExceeded()).isNotEqualTo(isRequestQuota);
-assertThat(health.getFetchBackoffMillis() > 0).isEqualTo(isRequestQuota);
+        assertThat(health.getFetchBackoffMillis() > 0).isEqualTo(isRequestQuota);
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * complete on threads of the implementation, and fail with {@link LogException} after a bounded time of retrying.
  */
 public interface LogService extends AutoCloseable {
-int THROTTLED_POLL_DELAY_MILLIS = 30_000;
+    int THROTTLED_POLL_DELAY_MILLIS = 30_000;
 
     /** Creates the topic unless it exists. {@code configuration} holds Kafka topic settings. */
     CompletableFuture<Void> createTopic(String topic, int partitionCount, Map<String, String> configuration);
@@ -61,13 +61,13 @@ int THROTTLED_POLL_DELAY_MILLIS = 30_000;
     /** Returns true if a byte quota has recently delayed a fetch of any reader of this service. */
     boolean isFetchQuotaExceeded();
 
-/** Returns true if a quota on requests has recently delayed this process. While it is exceeded, the log refuses every fetch. */
-boolean isRequestQuotaExceeded();
+    /** Returns true if a quota on requests has recently delayed this process. While it is exceeded, the log refuses every fetch. */
+    boolean isRequestQuotaExceeded();
 
-/** Returns the delay before a periodic lookup, which must leave an exceeded request quota to fetches and commits. */
-default long getPollDelayMillis(long normalDelayMillis) {
-return isRequestQuotaExceeded() ? Math.max(normalDelayMillis, THROTTLED_POLL_DELAY_MILLIS) : normalDelayMillis;
-}
+    /** Returns the delay before a periodic lookup, which must leave an exceeded request quota to fetches and commits. */
+    default long getPollDelayMillis(long normalDelayMillis) {
+        return isRequestQuotaExceeded() ? Math.max(normalDelayMillis, THROTTLED_POLL_DELAY_MILLIS) : normalDelayMillis;
+    }
 
     /** Returns the access to the schema registries of the topics. */
     RegistryTransport getRegistryTransport();

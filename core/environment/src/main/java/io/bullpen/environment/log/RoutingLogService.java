@@ -47,9 +47,13 @@ public final class RoutingLogService implements LogService {
         return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
     }
 
-    @Override public boolean isRequestQuotaExceeded() { return home.isRequestQuotaExceeded(); }
+    @Override
+    public boolean isRequestQuotaExceeded() {
+        return home.isRequestQuotaExceeded();
+    }
 
-@Override public boolean isFetchQuotaExceeded() {
+    @Override
+    public boolean isFetchQuotaExceeded() {
         return home.isFetchQuotaExceeded()
                 || remotesByAddress.values().stream()
                         .anyMatch(remote -> remote.state() == Future.State.SUCCESS

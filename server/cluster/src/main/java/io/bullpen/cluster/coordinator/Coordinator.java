@@ -199,7 +199,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         if (recorded != null) {
                             environment.sendMessage(recorded.address(), new NodeMessage.Ping());
                         }
-                        scope.schedule(lease.isRenewed() ? environment.log().getPollDelayMillis(LeaseMonitor.POLL_MILLIS) : LeaseMonitor.POLL_MILLIS, this::pollLease); } },
+                        scope.schedule(
+                                lease.isRenewed()
+                                        ? environment.log().getPollDelayMillis(LeaseMonitor.POLL_MILLIS)
+                                        : LeaseMonitor.POLL_MILLIS,
+                                this::pollLease);
+                    }
+                },
                 failure -> retryLater(failure, this::pollLease));
     }
 

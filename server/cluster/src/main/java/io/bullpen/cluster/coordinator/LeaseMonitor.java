@@ -37,9 +37,11 @@ final class LeaseMonitor {
     }
 
     /** Returns true if the last poll has found a renewal. */
-boolean isRenewed() { return unchangedMillis == 0; }
+    boolean isRenewed() {
+        return unchangedMillis == 0;
+    }
 
-boolean hasExpired(@Nullable LeaderEntry leader) {
+    boolean hasExpired(@Nullable LeaderEntry leader) {
         boolean unreachable = leader != null && leader.address().equals(unreachableAddress);
         return unchangedMillis >= (unreachable ? UNREACHABLE_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     }

@@ -32,7 +32,7 @@ public final class IdleMonitor {
         final IdlePartitions partitions = new IdlePartitions(term);
         CompletableFuture<?> listing = CompletableFuture.allOf();
         CompletableFuture<?> update = CompletableFuture.allOf();
-long listingMillis = Long.MIN_VALUE;
+        long listingMillis = Long.MIN_VALUE;
     }
 
     public IdleMonitor(ClusterControl control, LogService log, Scope term) {
@@ -56,7 +56,7 @@ long listingMillis = Long.MIN_VALUE;
 
     private void pollStream(StreamEntry stream, StreamState state) {
         if (state.listing.isDone() && term.getElapsedMillis() >= state.listingMillis + log.getPollDelayMillis(0)) {
-state.listingMillis = term.getElapsedMillis();
+            state.listingMillis = term.getElapsedMillis();
             String topic = stream.table().topic();
             // Without enough in-sync replicas, Kafka lists offsets but refuses the producers' records.
             CompletableFuture<Boolean> inSync = log.describeTopic(topic)

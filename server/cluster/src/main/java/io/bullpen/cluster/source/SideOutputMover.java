@@ -69,7 +69,7 @@ public final class SideOutputMover {
                 return finishPass(dataflow, table);
             }
             // Under a request quota, the readers of a pass would only put the owner further behind.
-if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isRequestQuotaExceeded())) {
+            if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isRequestQuotaExceeded())) {
                 return releaseOffsets(dataflow.id(), table);
             }
         }

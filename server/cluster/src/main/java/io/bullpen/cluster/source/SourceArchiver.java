@@ -81,12 +81,13 @@ public final class SourceArchiver {
             busy = true;
             term.whenDone(
                     runPass(),
-                    hasBacklog -> term.schedule(log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
-                        busy = false;
-                        if (hasBacklog) {
-                            startPass();
-                        }
-                    }),
+                    hasBacklog ->
+                            term.schedule(log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
+                                busy = false;
+                                if (hasBacklog) {
+                                    startPass();
+                                }
+                            }),
                     failure -> {
                         LOGGER.warn("Cannot update {} yet: {}", topic.name(), failure.getMessage());
                         closeWriter();

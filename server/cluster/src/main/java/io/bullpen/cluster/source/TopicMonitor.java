@@ -24,7 +24,8 @@ public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 2000;
 
     public void start() {
-        term.repeatWithDelay(() -> log.getPollDelayMillis(POLL_MILLIS),
+        term.repeatWithDelay(
+                () -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> Futures.collectAll(control.getCatalog().streams().values().stream()
                         .map(this::checkStream)
                         .toList()));

@@ -56,7 +56,8 @@ public final class StorageCollector {
     }
 
     public void start() {
-        term.repeatWithDelay(() -> log.getPollDelayMillis(POLL_MILLIS),
+        term.repeatWithDelay(
+                () -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> log.listOffsets(namespace.getPositionPartition().topic())
                         .thenComposeAsync(offsets -> collectStorage(offsets.getFirst()), term)
                         .whenComplete((_, failure) -> {

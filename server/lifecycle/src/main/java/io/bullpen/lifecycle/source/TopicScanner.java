@@ -27,8 +27,8 @@ final class TopicScanner {
     /** Statements run one at a time, so one that waits for a quota would also block those that reduce the load. */
     private static final int MAX_THROTTLE_MILLIS = 10_000;
 
-/** Replaces that limit if the quota is exceeded before the scan, whose bytes then delay the running queries. */
-private static final int MAX_CONTENDED_THROTTLE_MILLIS = 2000;
+    /** Replaces that limit if the quota is exceeded before the scan, whose bytes then delay the running queries. */
+    private static final int MAX_CONTENDED_THROTTLE_MILLIS = 2000;
 
     private final StreamEntry stream;
     private final LogReader reader;
@@ -85,7 +85,8 @@ private static final int MAX_CONTENDED_THROTTLE_MILLIS = 2000;
             List<OffsetRange> ranges,
             Vector[] columns,
             Visitor visitor) {
-        LogReader reader = log.openReader(log.isFetchQuotaExceeded() ? MAX_CONTENDED_THROTTLE_MILLIS : MAX_THROTTLE_MILLIS);
+        LogReader reader =
+                log.openReader(log.isFetchQuotaExceeded() ? MAX_CONTENDED_THROTTLE_MILLIS : MAX_THROTTLE_MILLIS);
         TopicScanner scanner =
                 new TopicScanner(stream, reader, log.getRegistryTransport(), executor, ranges, columns, visitor);
         scanner.fetchRemaining();
