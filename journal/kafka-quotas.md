@@ -72,7 +72,7 @@ Two equal delays of whole seconds now identify it.
 | Each reader doubles its own backoff at a refusal | 16 to 18 | **Stopped** after three minutes. Lookups of the coordinators were two thirds of the requests |
 | Periodic lookups every 30 s | 9 to 16 | **Stopped** likewise. Readers with a short backoff starved the others, and the uneven progress started two passes for side outputs |
 | One backoff per process, with jitter; no such passes; fewer confirmations of leaders | 7 to 8 | **Failed**. Two brokers were mostly below the quota, but the third stayed above it at 2.8 requests per second |
-| A backoff of at most 16 s instead of 8 | | Not run |
+| A backoff of at most 16 s instead of 8 | 3 to 10 | **Failed**, also while the load average fell to 16: no statement succeeded. One broker had the leader's transactions and the catalog, and stayed above the quota |
 
 The leader's transactions, mostly its lease, were then 78 of the 184 requests to the busiest broker. A longer lease was not built,
 because a standby that talks to other brokers does not see the quota, and would take over.

@@ -112,6 +112,8 @@ A review of that design found that the reserve covers only the first exhaustion.
 An allocation fails only after two full collections that leave no room for it, and the JVM queues their notifications outside the heap.
 While they leave 256 KiB, only large arrays fail. The account allocates none, the array pool and the plan cache allocate before they change,
 and a page store ends with its task. Otherwise the worker exits. That takes a moment, so both faults of the transport were fixed as well.
+That rule alone ended both workers in `SmallHeapTest`: the 160 intermediate strings of one expression, which no account covers, filled the heap
+to the last 256 KiB. A growing buffer therefore fails while 2 MiB are still free.
 `HeapMonitorTest` hides the error in a future. The fault test's nodes had run with the default collector and `ExitOnOutOfMemoryError`, and now get the shipped options.
 
 ## The cost of paging

@@ -39,6 +39,7 @@ public final class ArrayPool {
      */
     public byte[] resizeArray(byte[] array, int length, int capacity) {
         if (!isPooledLength(capacity)) {
+            HeapMargin.checkAllocation(capacity);
             byte[] copy = Arrays.copyOf(array, capacity);
             releaseArray(array);
             return copy;
