@@ -43,7 +43,7 @@ class ClientDriversTest {
         cluster = new ProcessCluster(directory);
         cluster.startNodes(1);
         cluster.runCommand(
-                "generate --preload --rate 100 --duration 10s --partitions 2 --late-share 0 --symbols-file ../../workloads/symbols.csv");
+                "generate --preload --rate 100 --duration 10s --partitions 2 --late-share 0 --workload ../../workloads");
         cluster.runCommand(
                 "sql -f ../../workloads/schema.sql -c",
                 "CREATE QUERY prices WITH ('start' = 'earliest') AS SELECT * FROM trades");

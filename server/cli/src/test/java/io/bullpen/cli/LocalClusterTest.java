@@ -44,8 +44,7 @@ class LocalClusterTest {
                 .extracting(LocalStatus.Node::role)
                 .containsExactly(Role.COORDINATOR);
 
-        cluster.runCommand(
-                "generate --preload --rate 5000 --duration 4s --partitions 4 --symbols-file ../../workloads/symbols.csv");
+        cluster.runCommand("generate --preload --rate 5000 --duration 4s --partitions 4 --workload ../../workloads");
         assertThat(cluster.runCommand(
                         "sql -f ../../workloads/schema.sql -c",
                         "\\copy symbols FROM '../../workloads/symbols.csv' CSV HEADER"))

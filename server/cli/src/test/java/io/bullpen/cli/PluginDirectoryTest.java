@@ -79,7 +79,7 @@ class PluginDirectoryTest {
                         "bash",
                         "-euc",
                         "source ../../scripts/toolchain.sh; run_bullpen \"$BULLPEN_HOME/lib\" src/main/resources/jvm"
-                                + " generate --preload --rate 100 --duration 1s --partitions 1 --symbols-file ../../workloads/symbols.csv"
+                                + " generate --preload --rate 100 --duration 1s --partitions 1 --workload ../../workloads"
                                 + kafkaOptions)
                 .redirectErrorStream(true);
         builder.environment().put("BULLPEN_HOME", home.toString());

@@ -125,8 +125,8 @@ class SecuredClusterTest {
     /** Both clusters have a topic {@code trades}, but only this one has JSON records. */
     private void checkTableOnReadOnlyCluster() throws Exception {
         try (SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
-            cluster.runCommand("generate --format json --symbols-file ../../workloads/symbols.csv" + FEED_OPTIONS
-                    + feed.formatOptions("admin"));
+            cluster.runCommand(
+                    "generate --format json --workload ../../workloads" + FEED_OPTIONS + feed.formatOptions("admin"));
             String create = formatRemoteTable(
                     feed, "${file:%s:sasl.jaas.config}".formatted(feed.writeClientProperties("engine")));
             CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "literal"))

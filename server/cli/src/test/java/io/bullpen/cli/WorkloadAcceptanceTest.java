@@ -82,7 +82,7 @@ class WorkloadAcceptanceTest {
             createQueries(combination);
             cluster.runCommand(
                     "generate --preload --start 2026-01-05T14:29:55Z --duration 70s --rate 50 --late-share 0.01 --symbols 50"
-                            + " --symbols-file ../../workloads/symbols.csv --partitions 8 --layout %s --format %s"
+                            + " --workload ../../workloads --partitions 8 --layout %s --format %s"
                                     .formatted(combination.layout(), combination.format()));
             runPsql("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '" + END_TIME + "'");
             while (!runPsql("SHOW QUERIES").lines().allMatch(row -> row.contains("|" + END_TIME + "|"))) {
