@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import java.util.function.Supplier;
 
 /** Chooses the start time and the dataflow that new query versions share, and records them. */
@@ -96,15 +97,13 @@ final class QueryPlacement {
         if (startNanos == Long.MIN_VALUE) {
             return startFromMarks(startNanos, _ -> {});
         }
-        List<CatalogChange> streamChanges = scans.stream()
-                .flatMap(scan -> scan.start().getChanges().stream())
-                .toList();
+        List<LatestStart> starts = scans.stream().map(ScannedStream::start).toList();
         return Dataflows.collectPoints(
                         plan,
                         input -> scans.get(input.index())
                                 .start()
                                 .findStartPoints(startNanos, context.listMarks(input.table())))
-                .thenCompose(points -> startDataflow(startNanos, points, streamChanges));
+                .thenCompose(points -> startDataflow(startNanos, points, starts));
     }
 
     /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
@@ -187,12 +186,16 @@ final class QueryPlacement {
     }
 
     private CompletableFuture<Catalog> startDataflow(
-            long startNanos, List<SourcePoint> points, List<CatalogChange> streamChanges) {
+            long startNanos, List<SourcePoint> points, List<LatestStart> starts) {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
+            if (starts.stream().anyMatch(start -> start.isOutdatedBy(latest))) {
+                throw new CatalogChangedException();
+            }
             DataflowEntry dataflow =
                     Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
-            List<CatalogChange> changes = new ArrayList<>(streamChanges);
+            List<CatalogChange> changes = new ArrayList<>();
+            starts.forEach(start -> changes.addAll(start.getChanges()));
             changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
             return CompletableFuture.completedFuture(changes);
         });

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -58,6 +59,13 @@ public final class LatestStart {
     /** Returns the changes that the scans assume, which must be recorded together with the dataflow. */
     public List<CatalogChange> getChanges() {
         return changes;
+    }
+
+    /** Returns true if {@code latest} has a new arrival bound that can reject a record that the scans have accepted. */
+    public boolean isOutdatedBy(Catalog latest) {
+        Set<ArrivalBound> known = Set.copyOf(catalog.getStream(table.name()).arrivalBounds());
+        return latest.getStream(table.name()).arrivalBounds().stream()
+                .anyMatch(bound -> bound.timeNanos() < nowNanos && !known.contains(bound));
     }
 
     TailScan getTail() {

@@ -12,6 +12,11 @@ import io.bullpen.environment.log.RecordCursor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import io.bullpen.environment.log.OffsetRange;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.cluster.control.ClusterControl;
 import org.junit.jupiter.api.Test;
 
 /** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
@@ -87,6 +92,33 @@ class FastClockTest extends ClusterFixture {
         assertOnlyRejected(1);
         assertThat(countRecords("bullpen.results.older")).isGreaterThan(170);
         assertThat(countRecords("bullpen.results.newer")).isGreaterThan(50);
+    }
+
+    @Test
+    void scansAgainIfABoundRejectsARecordDuringTheSearchForTheStart() {
+        startCluster("off");
+        log.ensureTopic("quotes", 1);
+        execute("""
+                CREATE TABLE quotes (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('connector' = 'kafka', 'topic' = 'quotes', 'format' = 'json')""");
+        runFeed(3000);
+        cluster.getProcess("worker").delayRequests("events", 5000);
+        runFeed(500);
+        long offset = log.listOffsets("events").getFirst().end();
+        var bound = new ArrivalBound(
+                0, new OffsetRange(offset, offset + 1), Duration.ofMillis(simulator.getEpochMillis()).toNanos());
+        appendFastEvent(60_500);
+        runFeed(1000);
+
+        // The bound is recorded after the statement has taken its catalog.
+        CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
+        var _ = cluster.findLeader().orElseThrow().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
+        simulator.schedule(
+                500, () -> changes.complete(List.of(new CatalogChange.AddArrivalBounds("events", List.of(bound)))));
+        execute("CREATE QUERY names AS SELECT name FROM events UNION ALL SELECT name FROM quotes");
+
+        assertThat(getProgress("names").progress().dataflow().startPoints())
+                .allMatch(point -> point.watermarkNanos() < Duration.ofMillis(simulator.getEpochMillis()).toNanos());
     }
 
     @Test
