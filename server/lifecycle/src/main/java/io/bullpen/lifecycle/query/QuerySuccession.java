@@ -217,14 +217,17 @@ final class QuerySuccession {
                 context, dataflow.getGroup(), List.of(createVersion(draft, outputStartNanos, List.of())));
     }
 
-    /** {@code writerChanges} come last, so they prevail if the writer is the current version. */
+    /**
+     * {@code writerChanges} come last, so they prevail if the writer is the current version. A version that is already
+     * retired is not recorded again, because a merge may have moved it.
+     */
     private QueryVersion createVersion(
             QueryDraft definition, long outputStartNanos, List<CatalogChange> writerChanges) {
         return QueryVersion.createSuccessor(
                         current,
                         definition,
                         outputStartNanos,
-                        Stream.concat(Stream.of(current.retire()), writerChanges.stream())
+                        Stream.concat(Stream.of(current.retire()).filter(retired -> !retired.equals(current)), writerChanges.stream())
                                 .toList())
                 .withEnding(ending);
     }

@@ -17,6 +17,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.cluster.control.ClusterControl;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFailureTest extends ClusterFixture {
@@ -204,6 +208,29 @@ class QueryFailureTest extends ClusterFixture {
         assertOutputEqualsReference();
         assertThat(verifyOutput().omissions()).isEmpty();
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void overwritesNoChangeToAFailedVersionWhileCompletingItsOutput() {
+        QueryEntry first = getProgress("sums").entry();
+        cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
+        runFeed(1000);
+        execute("CREATE OR REPLACE QUERY sums AS " + first.sql().replace("SUM", "1000 + SUM"));
+        runFeed(2000);
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        log.setWritable(TOPIC, true);
+
+        // A merge makes this change after the statement has taken its catalog.
+        QueryEntry failed = getCatalog().queries().get(first.query().id());
+        QueryEntry expected = failed.withDataflow(failed.dataflowId(), List.of(new SourcePoint(0, 1, 0)));
+        CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
+        var _ = cluster.findLeader().orElseThrow().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
+        simulator.schedule(500, () -> changes.complete(List.of(expected)));
+        executeAfterCompletion("ALTER QUERY sums RESUME");
+
+        assertThat(getCatalog().queries()).containsEntry(first.query().id(), expected);
     }
 
     @Test
