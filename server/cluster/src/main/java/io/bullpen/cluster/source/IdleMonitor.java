@@ -22,6 +22,11 @@ import java.util.concurrent.CompletableFuture;
 public final class IdleMonitor {
     static final int POLL_MILLIS = 1000;
 
+    /** The pause after an update, as a multiple of its duration. Slow updates would otherwise starve statements and readers. */
+    private static final int UPDATE_PAUSE_FACTOR = 3;
+
+    private static final int MAX_UPDATE_PAUSE_MILLIS = 15_000;
+
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
@@ -32,6 +37,11 @@ public final class IdleMonitor {
         final IdlePartitions partitions = new IdlePartitions(term);
         CompletableFuture<?> listing = CompletableFuture.allOf();
         CompletableFuture<?> update = CompletableFuture.allOf();
+        long nextUpdateMillis = Long.MIN_VALUE;
+
+        void deferNextUpdate(long durationMillis) {
+            nextUpdateMillis = term.getElapsedMillis() + Math.min(UPDATE_PAUSE_FACTOR * durationMillis, MAX_UPDATE_PAUSE_MILLIS);
+        }
         long listingMillis = Long.MIN_VALUE;
     }
 
@@ -70,7 +80,7 @@ public final class IdleMonitor {
                         if (!inSync.join()) {
                             state.partitions.restartTimeouts();
                         } else if (state.update.isDone()) {
-                            state.update = checkStream(stream, state.partitions, offsets);
+                            state.update = checkStream(stream, state, offsets);
                         }
                     },
                     _ -> state.partitions.restartTimeouts());
@@ -78,7 +88,7 @@ public final class IdleMonitor {
     }
 
     private CompletableFuture<Catalog> checkStream(
-            StreamEntry stream, IdlePartitions partitions, List<OffsetRange> offsets) {
+            StreamEntry stream, StreamState state, List<OffsetRange> offsets) {
         StreamTable table = stream.table();
         List<Integer> dataflowIds = new ArrayList<>();
         List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
@@ -86,8 +96,9 @@ public final class IdleMonitor {
             dataflowIds.add(dataflow.id());
             control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
         }
-        List<SourcePoint> advances = partitions.computeAdvances(stream, offsets, reports);
-        if (advances.isEmpty()) {
+        List<SourcePoint> advances = state.partitions.computeAdvances(stream, offsets, reports);
+        long startMillis = term.getElapsedMillis();
+        if (advances.isEmpty() || startMillis < state.nextUpdateMillis) {
             return CompletableFuture.completedFuture(control.getCatalog());
         }
         // Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late.
@@ -103,6 +114,6 @@ public final class IdleMonitor {
                     return sameTable
                             ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
                             : List.of();
-                }));
+                })).whenCompleteAsync((_, _) -> state.deferNextUpdate(term.getElapsedMillis() - startMillis), term);
     }
 }
