@@ -254,6 +254,8 @@ final class SimulatedClient {
             // A version can take its start points from its dataflow, which may be gone when the version is restored.
             List<QueryEntry> versions = catalog.queries().values().stream()
                     .filter(entry -> entry.query().name().equals(name))
+                    // The end of an abandoned rebuild is recorded only later.
+                    .filter(entry -> entry.hasOutput() || entry.hasRecordedEnd())
                     .map(entry -> entry.withDataflow(entry.dataflowId(), catalog.listStartPoints(entry)))
                     .toList();
             // The history of a reference table is not kept for removed queries.
