@@ -40,8 +40,10 @@ public final class IdleMonitor {
         long nextUpdateMillis = Long.MIN_VALUE;
 
         void deferNextUpdate(long durationMillis) {
-            nextUpdateMillis = term.getElapsedMillis() + Math.min(UPDATE_PAUSE_FACTOR * durationMillis, MAX_UPDATE_PAUSE_MILLIS);
+            nextUpdateMillis =
+                    term.getElapsedMillis() + Math.min(UPDATE_PAUSE_FACTOR * durationMillis, MAX_UPDATE_PAUSE_MILLIS);
         }
+
         long listingMillis = Long.MIN_VALUE;
     }
 
@@ -87,8 +89,7 @@ public final class IdleMonitor {
         }
     }
 
-    private CompletableFuture<Catalog> checkStream(
-            StreamEntry stream, StreamState state, List<OffsetRange> offsets) {
+    private CompletableFuture<Catalog> checkStream(StreamEntry stream, StreamState state, List<OffsetRange> offsets) {
         StreamTable table = stream.table();
         List<Integer> dataflowIds = new ArrayList<>();
         List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
@@ -103,17 +104,18 @@ public final class IdleMonitor {
         }
         // Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late.
         return control.updateCatalog(
-                new ClusterControl.Hold.Readers(table.name()),
-                (catalog, _) -> log.listOffsets(table.topic()).thenApply(latest -> {
-                    List<SourcePoint> confirmed = advances.stream()
-                            .filter(point -> point.offset()
-                                    == latest.get(point.partition()).end())
-                            .toList();
-                    boolean sameTable = dataflowIds.stream()
-                            .anyMatch(id -> catalog.dataflows().containsKey(id));
-                    return sameTable
-                            ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
-                            : List.of();
-                })).whenCompleteAsync((_, _) -> state.deferNextUpdate(term.getElapsedMillis() - startMillis), term);
+                        new ClusterControl.Hold.Readers(table.name()),
+                        (catalog, _) -> log.listOffsets(table.topic()).thenApply(latest -> {
+                            List<SourcePoint> confirmed = advances.stream()
+                                    .filter(point -> point.offset()
+                                            == latest.get(point.partition()).end())
+                                    .toList();
+                            boolean sameTable = dataflowIds.stream()
+                                    .anyMatch(id -> catalog.dataflows().containsKey(id));
+                            return sameTable
+                                    ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
+                                    : List.of();
+                        }))
+                .whenCompleteAsync((_, _) -> state.deferNextUpdate(term.getElapsedMillis() - startMillis), term);
     }
 }

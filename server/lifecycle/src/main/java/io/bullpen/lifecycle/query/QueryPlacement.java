@@ -16,6 +16,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.LatestStart;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.source.StreamTail;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -27,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import java.util.function.Supplier;
 
 /** Chooses the start time and the dataflow that new query versions share, and records them. */

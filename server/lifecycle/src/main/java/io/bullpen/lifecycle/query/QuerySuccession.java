@@ -227,7 +227,9 @@ final class QuerySuccession {
                         current,
                         definition,
                         outputStartNanos,
-                        Stream.concat(Stream.of(current.retire()).filter(retired -> !retired.equals(current)), writerChanges.stream())
+                        Stream.concat(
+                                        Stream.of(current.retire()).filter(retired -> !retired.equals(current)),
+                                        writerChanges.stream())
                                 .toList())
                 .withEnding(ending);
     }

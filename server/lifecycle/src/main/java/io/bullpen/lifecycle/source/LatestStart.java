@@ -6,6 +6,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
@@ -13,10 +14,10 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -52,7 +53,11 @@ public final class LatestStart {
                 && current.listDataflows(table.name()).isEmpty();
         changes = needsBounds ? List.of(boundUnreadOffsets(current, table.name(), retained, nowNanos)) : List.of();
         catalog = current.apply(changes);
-        offsets = catalog.getStream(table.name()).listReplayableOffsets(retained);
+        StreamEntry stream = catalog.getStream(table.name());
+        // The records of an added partition cannot be classified until the catalog has its first watermark.
+        offsets = stream.listReplayableOffsets(retained).stream()
+                .limit(stream.partitionCount())
+                .toList();
         tail = new TailScan(log, executor, table);
     }
 

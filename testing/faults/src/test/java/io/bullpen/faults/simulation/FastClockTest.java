@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
-import io.bullpen.environment.log.OffsetRange;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.cluster.control.ClusterControl;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
@@ -106,7 +106,9 @@ class FastClockTest extends ClusterFixture {
         runFeed(500);
         long offset = log.listOffsets("events").getFirst().end();
         var bound = new ArrivalBound(
-                0, new OffsetRange(offset, offset + 1), Duration.ofMillis(simulator.getEpochMillis()).toNanos());
+                0,
+                new OffsetRange(offset, offset + 1),
+                Duration.ofMillis(simulator.getEpochMillis()).toNanos());
         appendFastEvent(60_500);
         runFeed(1000);
 
@@ -118,7 +120,20 @@ class FastClockTest extends ClusterFixture {
         execute("CREATE QUERY names AS SELECT name FROM events UNION ALL SELECT name FROM quotes");
 
         assertThat(getProgress("names").progress().dataflow().startPoints())
-                .allMatch(point -> point.watermarkNanos() < Duration.ofMillis(simulator.getEpochMillis()).toNanos());
+                .allMatch(point -> point.watermarkNanos()
+                        < Duration.ofMillis(simulator.getEpochMillis()).toNanos());
+    }
+
+    @Test
+    void scansNoPartitionThatTheCatalogLacks() {
+        startClusterWithoutQuery("off");
+        runFeed(1000);
+        log.ensureTopic("events", 3);
+        appendEvent(2, 0);
+
+        execute("CREATE QUERY totals AS " + TOTALS);
+
+        assertThat(getProgress("totals").progress().dataflow().startPoints()).hasSize(2);
     }
 
     @Test

@@ -4,23 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.sql.ValueText;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import io.bullpen.catalog.SourcePoint;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.cluster.control.ClusterControl;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFailureTest extends ClusterFixture {
