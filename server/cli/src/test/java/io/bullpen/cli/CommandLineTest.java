@@ -42,7 +42,7 @@ class CommandLineTest {
             cluster start --worker-heap lots | 512m
             sql -f missing.sql | missing.sql does not exist
             generate --duration soon | such as 500ms
-            generate --burst 1s:2s | AFTER:DURATION:RATE
+            generate --workload ../../workloads --burst 1s:2s | AFTER:DURATION:RATE
             verify | there is no cluster
             sql -c COMMIT --url postgresql://127.0.0.1:21999/bullpen?ssl_mode=verify-full | parameter "ssl_mode"
             """)
