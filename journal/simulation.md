@@ -102,3 +102,46 @@ still has no `'partitioned-by'` table, no Avro and only one stream.
 Standbys, query groups, automatic parallelism, joins, new windows and new failure handling landed in one day, each after a few hundred
 seeds. Earlier faults took up to 10,000 seeds to appear. The question for a cluster: which wrong outputs, losses and stalls remain in
 10,000 seeds, and after their fixes, in 100,000? One 8-core machine would need hours for that.
+
+| Commit | Seeds | Failed | Machines | Core-hours |
+| --- | --- | ---: | --- | ---: |
+| `9be21a19` | -12,000 to 15,999; three ranges of 800 reached their time limit | 33 | 20 of 8 cores | 19 |
+| `b542309e` | -50,000 to 49,999 | 12 | 72 of 8 cores | about 60 |
+| `24287ac5` | 72,485 others, as many as ran in 140 s | 0 | 72 of 8 cores | about 40 |
+
+Only 4 of the 45 failures were in positive seeds. Several streams mean several independent dataflows on one stream, which most of the races
+needed. Each machine ran its failing seeds again and printed every statement, fault and catalog change, which was enough to find most causes.
+
+### First run
+
+Seeds were assigned to causes by their traces; not every one was run again.
+
+| Example seed | Effect | Cause | Fix |
+| --- | --- | --- | --- |
+| -6612, and about half of the 33 | Late records lost, or taken from another stream | A side-output pass has one stream, and read the archive with the partition IDs of the first. Its only test used the first stream. | `b6574fb5` |
+| 690 | Dataflow stopped as "truncated" | After a takeover, steps used records of a leader epoch that only the standby had read. Holding the watermark at the takeover is not enough, because the sequencer already has the older reports. It now waits for reports of tasks that have taken over. | `f0377ba6` |
+| -5857 | Dataflow stopped for expired records | A reader confirmed its inherited position after a checkpoint had passed it and the archive had deleted it. Holding steps until the confirmation would have added a fetch to every takeover. | `96dfb500` |
+| -11811 | Readers held twice a second without end | A release of side outputs was due by the active reader's offset, but computed from the standby's. | `bc023f20` |
+| -3839 | A catalog transaction every 5 s without end | The start marks of two dataflows removed each other. No check notices this; the trace showed it. | `8cc39e11` |
+| -1461 | Rows lost | A second query failure inherited a position that covered no rows. | `19260847` |
+| -11778 | An interval assigned to the wrong definition | A failure kept only the first and last of three definitions since the checkpoint. | `ff1ba7a7` |
+
+The scenario had five false reports (`7a8990b7`):
+
+- -2269: with slow markers, a `CREATE QUERY` was still queued when the records expired. Retention now begins after the queue is empty.
+- -5902: slow markers left a dataflow a minute behind. A backlog is archived only if the retention is known, so it is now declared, as after a long stall.
+- -3839: the catalog removes the advances of expired records, which the reference still reads here. They are restored, like the arrival bounds.
+- -5329: a fault scheduled just before the end killed the leader during the final statement, whose simulated answer then never comes.
+- 14278: the reference gave a dropped query the rows of a partition that was added after the drop. Such a query is not compared.
+
+### Second run
+
+Each fix was compiled ahead of the failing build, and all 12 seeds then passed. A fix changes the run from its first effect, so that alone proves little.
+
+| Seeds | Effect | Cause |
+| --- | --- | --- |
+| -8199, -13445, -31632, -33385 | A new dataflow treated a minute of punctual rows as late | The scan for `'latest'` accepted a record just within the skew, while another dataflow's bound, which rejects it, was being recorded. Only the audit noticed, because those rows preceded the query's start. The statement now scans again. Doing so for any new bound could repeat forever beside a producer that stays ahead, so only bounds with an earlier time count. |
+| -31559 | Rows lost | We assumed the same cause, but the seed still failed. The scan read a partition that the catalog did not have yet. Without a watermark its records counted as already read, including one 50 minutes ahead. |
+| 9381, 20699 | Internal errors of statements | Completing a failed query's output wrote a stale copy of its old version, which undid a merge. |
+| -4151, -21285, -25391, -27389 | No final statement within 120 s | With markers of up to 3 s, every transaction waited behind the idle advances of two or three streams. Advances now pause after a slow one. This fix has no directed test, and one hold for all streams was not tried. |
+| -47454 | False report | The scenario restored a dropped query's abandoned rebuild without its end. |
