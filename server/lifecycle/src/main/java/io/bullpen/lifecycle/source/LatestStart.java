@@ -54,9 +54,10 @@ public final class LatestStart {
         changes = needsBounds ? List.of(boundUnreadOffsets(current, table.name(), retained, nowNanos)) : List.of();
         catalog = current.apply(changes);
         StreamEntry stream = catalog.getStream(table.name());
+        List<OffsetRange> replayable = stream.listReplayableOffsets(retained);
         // The records of an added partition cannot be classified until the catalog has its first watermark.
-        offsets = stream.listReplayableOffsets(retained).stream()
-                .limit(stream.partitionCount())
+        offsets = IntStream.range(0, retained.size())
+                .mapToObj(index -> index < stream.partitionCount() ? replayable.get(index) : new OffsetRange(0, 0))
                 .toList();
         tail = new TailScan(log, executor, table);
     }

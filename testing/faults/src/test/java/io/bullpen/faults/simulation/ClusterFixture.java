@@ -3,8 +3,10 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A simulated cluster without faults, whose topic {@code events} has two partitions. */
@@ -69,6 +72,13 @@ abstract class ClusterFixture {
 
     void execute(String sql) {
         simulator.awaitResult(cluster.executeStatement(sql));
+    }
+
+    /** Records {@code changes} after the next statement has taken its catalog, and before that statement's transaction. */
+    void recordAfterDelay(List<CatalogChange> changes) {
+        CompletableFuture<List<CatalogChange>> delayed = new CompletableFuture<>();
+        var _ = cluster.findLeader().orElseThrow().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> delayed);
+        simulator.schedule(500, () -> delayed.complete(changes));
     }
 
     void appendEvent(int partition, long ageMillis) {

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.PartitionAddition;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
@@ -113,10 +113,7 @@ class FastClockTest extends ClusterFixture {
         runFeed(1000);
 
         // The bound is recorded after the statement has taken its catalog.
-        CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
-        var _ = cluster.findLeader().orElseThrow().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
-        simulator.schedule(
-                500, () -> changes.complete(List.of(new CatalogChange.AddArrivalBounds("events", List.of(bound)))));
+        recordAfterDelay(List.of(new CatalogChange.AddArrivalBounds("events", List.of(bound))));
         execute("CREATE QUERY names AS SELECT name FROM events UNION ALL SELECT name FROM quotes");
 
         assertThat(getProgress("names").progress().dataflow().startPoints())
@@ -131,9 +128,11 @@ class FastClockTest extends ClusterFixture {
         log.ensureTopic("events", 3);
         appendEvent(2, 0);
 
+        recordAfterDelay(PartitionAddition.listChanges(getCatalog(), "events", 3, Long.MIN_VALUE));
         execute("CREATE QUERY totals AS " + TOTALS);
 
-        assertThat(getProgress("totals").progress().dataflow().startPoints()).hasSize(2);
+        assertThat(getProgress("totals").progress().dataflow().startPoints())
+                .contains(new SourcePoint(2, 0, Long.MIN_VALUE));
     }
 
     @Test

@@ -4,19 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.sql.ValueText;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,9 +222,7 @@ class QueryFailureTest extends ClusterFixture {
         // A merge makes this change after the statement has taken its catalog.
         QueryEntry failed = getCatalog().queries().get(first.query().id());
         QueryEntry expected = failed.withDataflow(failed.dataflowId(), List.of(new SourcePoint(0, 1, 0)));
-        CompletableFuture<List<CatalogChange>> changes = new CompletableFuture<>();
-        var _ = cluster.findLeader().orElseThrow().updateCatalog(new ClusterControl.Hold.Nothing(), (_, _) -> changes);
-        simulator.schedule(500, () -> changes.complete(List.of(expected)));
+        recordAfterDelay(List.of(expected));
         executeAfterCompletion("ALTER QUERY sums RESUME");
 
         assertThat(getCatalog().queries()).containsEntry(first.query().id(), expected);
