@@ -141,8 +141,12 @@ class SeveralStreamsTest extends ClusterFixture {
         execute("CREATE QUERY totals WITH ('start' = '2027-01-07 23:00:00') AS " + TOTALS);
         runBothFeeds(15_000);
         simulator.runFor(10_000);
+        // Adding a mark removes the start marks of both dataflows, once retention has passed a later one.
         log.expireRecords("events");
-        simulator.runFor(10_000);
+        for (String table : List.of("events", "quotes")) {
+            execute("ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 01:00:00' FORCE".formatted(table));
+        }
+        simulator.runFor(20_000);
         long expectedVersion = getCatalog().version();
 
         simulator.runFor(20_000);
