@@ -68,6 +68,10 @@ public final class ResultTimeline {
     }
 
     private void readResults(String topic, StandingQuery query) {
+        if (run.log().listPartitions(topic).isEmpty()) {
+            // No consumer followed this temporary query, whose table may have been dropped.
+            return;
+        }
         ResultTimeReader reader = Objects.requireNonNull(
                 ResultTimeReader.tryCreate(query.plan(), query.format()), topic + " has no time column");
         boolean windowed = query.plan().listNodes().stream().anyMatch(WindowAggregateNode.class::isInstance);
