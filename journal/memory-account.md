@@ -143,3 +143,7 @@ That was one run on a shared machine. Its checkpoints took 6.4 s on average and 
 - An exchange holds a whole step, so a very large window that feeds another fails its query.
 - 1,024 groups are serialized together. If they share many distinct strings, that block can exceed the reserved peak.
 - With a `RANGE` frame, all rows of one timestamp are one step.
+
+The first rule ended workers that could have continued, in the test of one huge string. Growing buffers now fail while 2 MiB are still free (`HeapMargin`, which was not timed), and
+that test then passed one run of two. The rule also subtracted all live bytes from the old generation, although a large array can stay in the young one. With each pool's own
+free space, the test passed six runs of six. The stress seeds and the kill with four times the memory were not repeated then.

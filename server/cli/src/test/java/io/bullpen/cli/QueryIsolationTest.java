@@ -69,8 +69,10 @@ class QueryIsolationTest {
         appendRows("healthy");
         cluster.runCommand("cluster start");
 
+        // Retention has removed both offsets, and timing decides which one the task reports.
         assertThat(awaitQuery("expired_totals", "|failed|"))
-                .contains("offset 500 in partition 0 of topic \"expired\"", "retention");
+                .containsPattern("offset (0|500) in partition 0 of topic \"expired\"")
+                .contains("retention");
         assertThat(awaitQuery("recreated_totals", "|failed|")).contains("topic \"recreated\"", "created again");
         awaitCommit("healthy", "healthy_totals");
 

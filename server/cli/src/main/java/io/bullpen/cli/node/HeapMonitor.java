@@ -78,10 +78,11 @@ final class HeapMonitor {
                 .mapToLong(pool ->
                         Objects.requireNonNull(usageByPool.get(pool.getName())).getUsed())
                 .sum();
-// A large array that stays in the young generation can leave room in the old one.
-boolean leftNoRoom = streamHeapPools()
-.filter(pool -> !pool.getName().contains("Survivor"))
-.allMatch(pool -> countFreeBytes(pool, Objects.requireNonNull(usageByPool.get(pool.getName()))) < LARGE_ARRAY_BYTES);
+        // A large array that stays in the young generation can leave room in the old one.
+        boolean leftNoRoom = streamHeapPools()
+                .filter(pool -> !pool.getName().contains("Survivor"))
+                .allMatch(pool -> countFreeBytes(pool, Objects.requireNonNull(usageByPool.get(pool.getName())))
+                        < LARGE_ARRAY_BYTES);
         // An allocation fails only after two full collections, of which the second frees the reserve.
         if (leftNoRoom && lastCollectionLeftNoRoom) {
             throw new OutOfMemoryError("the heap is full with %d live bytes; add workers or heap".formatted(liveBytes));
@@ -97,11 +98,11 @@ boolean leftNoRoom = streamHeapPools()
     }
 
     /** An allocation can expand the old generation, but not eden. */
-private static long countFreeBytes(MemoryPoolMXBean pool, MemoryUsage usage) {
-return (pool.getName().contains("Eden") ? usage.getCommitted() : usage.getMax()) - usage.getUsed();
-}
+    private static long countFreeBytes(MemoryPoolMXBean pool, MemoryUsage usage) {
+        return (pool.getName().contains("Eden") ? usage.getCommitted() : usage.getMax()) - usage.getUsed();
+    }
 
-private static Stream<MemoryPoolMXBean> streamHeapPools() {
+    private static Stream<MemoryPoolMXBean> streamHeapPools() {
         return ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getType() == MemoryType.HEAP);
     }
 }
