@@ -3,7 +3,7 @@
 ## Problem
 
 The operators were tuned with `bench-graph`, on one warm thread and without Kafka. There a mix fell from 8,000-17,000 ns per event to about 4,000.
-Nobody had timed a mix on a real cluster until the last hour. [Performance](../docs/performance.md) has the figures. The twelve mixes, the three
+Nobody had timed a mix on a real cluster until the last hour. `docs/performance.md` at be19e6bc has the figures, and [a second series](#the-second-series) replaced them. The twelve mixes, the three
 rounds of the main job and the scaling runs are from a63d8e68. The paced runs, the longer logs, Flink and the format costs are from
 ff3458e2, which adds only correctness fixes. The profiles and the run of seed 3 are from a build shortly before a63d8e68.
 
@@ -44,3 +44,51 @@ The guess was that eight threads contend on the profile counters of C1's code wh
 | that with `-XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0` | 96,994 | 685,292 |
 
 The default had 94,144 in another run, so the gain is at most 8% and may be noise. No option was adopted.
+
+## The second series
+
+[Performance](../docs/performance.md) has these figures. The three rounds of the main job are from 5e95bc96, the twelve mixes and the SQL constructs from cbb5cbc4, and
+the longer logs, paced runs, scaling and JSON from 5caf3892. `OVER on TUMBLE` ran on another, busy machine, because the constructs reached their timeout before it.
+
+- **The main job regained 8 to 11%** over d0b22b05, and is still 3 to 7% below 8f81eaf. The rounds differ by 11 to 23%, but the ratios within a round by
+  only 2 to 5%, or 11% for the baseline, which ran longer than the others. Running side by side, with every worker moving to the next four cores each second, is what made that visible.
+- **The mixes' geometric mean rose from 69,000 to 89,000**, and their ratio to 8f81eaf from 1.6 to 1.9, but on other seeds and with 24 instead of 20 GiB. The one common
+  seed, 7931, went from 31,000 to 85,000 on 10 million events. With 32 GiB both times it went only from 67,000 to 76,000, on 24 and 30 million, so most of that gain is probably the heap.
+- **The typical mix fell from 198,000 to 139,000 because it is another mix.** Seed 7925 has 1,000 keys and doubles, and 42862 has 10,000 and 128-bit decimals. 7925 was not run again.
+- **A cold start does not hide the gain**, as I had concluded above. 8f81eaf improves on the longer log too: seed 42862 has a ratio of 2.1 on 10 million events, 2.3 on 80 million,
+  and 2.0 in their second half.
+- **Scaling fell from 77% to 68%**, in single runs. The 16 threads used only 12.7 cores, while the broker and the coordinator used 4.1 of their 6, and a mix ran on the other 10.
+  The vCPUs waited 31 s for the host in that run, and 1 s in the run on two cores. So this may be the method, and was not traced.
+- Three cores now hold the main job within 2 s after about 30 s, instead of 86 s, and on an older processor.
+- I first reported that no new seed has 500,000 keys, because I counted the rows of `listings.csv`, which has at most 50,000. Every fourth seed has.
+
+## Figures that were not measured again
+
+| paced mix, ff3458e2, Zen 5, three brokers | events/s | cores used of 8 | p50, worst query's p99, maximum in 60 s |
+| --- | --- | --- | --- |
+| 7931 | 100,000 | 2.94 | 400, 1,360, 1,367 ms |
+| 7925 | 700,000 | 4.76 | 452, 888, 933 ms |
+
+| other feeds, on builds up to 5b566468 | thousand events per CPU-second |
+| --- | --- |
+| main job: `keyed`, `uneven` | 525, 568 |
+| main job at 1M events/s: queries created every 150 ms; together, unverified | 560; 631 |
+| mix 5, 8 million events on four cores: default, `--layout keyed`, `--hot-interval 1s` | 100, 92, 111 |
+
+With JSON on eight cores, the second half of an unverified run had 3.33 million events/s, and 2.90 with `--layout uneven`.
+
+These are nanoseconds per event, shortly before a63d8e68: async-profiler's shares in the second half of a long run, times its CPU time per event. The main job had
+160 million events on four cores. Mix 5, a tuning seed with 1,000 keys and doubles, had 80 million on eight.
+
+| stage | main job | mix 5 |
+| --- | --- | --- |
+| filters, joins and expressions | 120 | 1,370 |
+| exchanges | 130 | 920 |
+| `OVER` | 170 | 715 |
+| windows | 125 | 530 |
+| Avro decoding and encoding | 220 | 400 |
+| lz4 | 230 | 390 |
+| record batches and the Kafka client | 120 | 205 |
+| readers, steps and checkpoints | 115 | 325 |
+| JIT, garbage collection and the coordinator | 150 | 445 |
+| **total** | **1,380** | **5,300** |
