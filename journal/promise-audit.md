@@ -425,3 +425,44 @@ A deleted result topic stalled all other queries for 7.3 and 7.8 s, of which 5 s
 One real-process run at ff3458e2 (seed 87867, `standard.sql` at 5,000 trades/s, seven kills and pauses) kept guarantees 1 to 4 for 4,368,125
 rows. Its latency between faults was at most 771 ms. A model that did not write the scenario change 4322b824 accepted it: Kafka removes no
 record from a topic without a retention. It leaves deletion by size during a backlog untested.
+
+## The audit of standbys and several streams
+
+A model that had written none of the engine reviewed the changes to tests and to the verifier since d0b22b05, and ran the fault tests at 2a2761b5.
+It did not review the engine's code.
+
+### Promises and their checks
+
+| Promise | Checked under faults by |
+| --- | --- |
+| Guarantees 1 to 5 and acknowledged statements, with one copy and with a standby | Real processes; the simulation checks all but latency |
+| A takeover needs no restore, also with a lagging standby; both copies may fail; SIGTERM moves tasks by a takeover | Real processes and the simulation |
+| A standby writes nothing; a zombie or a statement during a takeover changes no row | The simulation directly; real processes only through equality |
+| A join or union waits for its lowest watermark; a silent stream holds no other query; each side output has one writer | Real processes for `ASOF` and `UNION ALL`; the simulation also for interval joins |
+| A view, a function or a query that reads a query equals its SQL written out | The simulation alone |
+| State and output can exceed the memory; an exhausted heap fails one query | The simulation, and `SmallHeapTest`, which this audit did not run |
+| `'auto'` for `'parallelism'` and `'replicas'`, and query groups | The simulation alone. **The fault test sets both options, so it does not run the defaults** |
+| `APPLY` changes nothing on a second run or a failed dry run, and the next run completes an interrupted one | Nothing; only directed tests |
+| Time ranges, `EXPLAIN RESULT` and `COMPARE QUERY` compute what a standing query does | Nothing; only directed tests |
+| A cluster of 0.1.0 continues exactly | `scripts/test-upgrade`, without faults |
+
+### Changed checks
+
+| Change | Verdict |
+| --- | --- |
+| `SideOutputComparison` requires a record only if a query has passed it | Right for the offsets between two queries, which the promise excludes. But **weaker without need**: it trusted the engine's start points for a query from the beginning, and required nothing if only a join still ran. Both restored in 0bc26f4f, the first with a test |
+| `MergedScan` makes the side outputs of a stream that is ahead optional | As strict. One stream is unchanged, and an optional record may not differ or repeat |
+| `QueryComparison` and `FailureIntervals` accept a failed query's partial rows | Stricter: such a query had been omitted silently |
+| A directed test replaces seed 9301134 | As strict. It fails without the fix of dbc2bb1d |
+| Odd seeds drew at most 4 general faults instead of 11 | **Weaker without need**, and restored. All 190 seeds of `ScenarioTest` pass with 11 |
+| The scenario declares its retention after slow markers too, and omits a dropped query whose input a later partition extends | Looser, and needed: the first failure is documented, and the reference cannot express the second |
+| `TableOptionsTest` waits 5 s instead of 3 | Follows the design: a standby keeps up for 2 s first |
+| `OversizedInputTest` counts the threads of all copies | As strict per thread. The sum that it bounds includes standbys |
+| `SmallHeapTest` gives 289 queries 480 MiB instead of 160 | **Weaker**, and kept: buffers are outside the account, as `docs/memory.md` says. The other cases are as strict or stricter |
+| `GenerationManagerTest` expects 0 s twice instead of 1 s | Stricter: the 1 s was the test's own wait |
+| `StorageFaultTest` waits for a commit instead of 200 ms | As strict. It asserts what it had assumed |
+| Workers of the fault test lost `ExitOnOutOfMemoryError` | Looser, but these are the shipped options |
+| `ClusterObserver` and `ResultTimeline` know standbys and several streams | As strict. The second feed's acknowledgements are not checked |
+| `BenchCommandTest` preloads its new quotes case instead of pausing a stream | Looser than its first version, and no longer dependent on speed. The fault test pauses a stream |
+
+The mutation `final-states-at-cut` no longer matched. Its pattern is repaired, but no mutation was run in the simulation.
