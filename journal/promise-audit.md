@@ -466,3 +466,27 @@ It did not review the engine's code.
 | `BenchCommandTest` preloads its new quotes case instead of pausing a stream | Looser than its first version, and no longer dependent on speed. The fault test pauses a stream |
 
 The mutation `final-states-at-cut` no longer matched. Its pattern is repaired, but no mutation was run in the simulation.
+
+### Runs at 2a2761b5
+
+One 32-core machine ran four sets of 8 cores, for 14 core-hours. Eight runs with 75 faults and 386,309,001 rows kept guarantees 1 to 4.
+`docs/guarantees.md` has their figures. The upgrade from 8f81eaf continued 805,148 rows with 1,397,117, and the demo verified 3,751,942.
+
+| Failure | Diagnosis | State |
+| --- | --- | --- |
+| Seed 51804 timed out under the fetch quota | The quota is 80% of one read. Four dataflows read the trades: the main one, the join, a query created under the quota, and a side-output pass that the lag caused | **Not fixed** or repeated. The request quota then ran without it |
+| Seed 62206 ended with an exception in the audit | `ResultTimeline` looked up a dropped table | Fixed in 30528797, which the auditor wrote and nobody reviewed. Seed 62203 received that class while it ran |
+| Up to 3,331 ms after a restart of all nodes, up to 3,487 ms after the first start, and 2,143 ms at two `CREATE QUERY` | Presumably cold processes. The machine was 91% busy in its second minute | **Not fixed** |
+| 2,075 to 2,773 ms for the join in the feed's last second, in five runs. It is the only miss of three | Inferred: the audit rounds watermarks to 1 ms, so it takes a row for final that waits for the closing `ADVANCE WATERMARK` | Unconfirmed, so they count as misses |
+
+The faults of seed 62206 ran again in two halves, on cores that other audits shared. The first missed the 2 s several times. The auditor's own limit of ten minutes ended the second half's
+comparison. So these have **no compared output with a standby**: `one-way-worker-to-coordinators`, `erase-broker`, `terminate-leader`,
+`kill-worker-then-worker`, `cut-broker-from-brokers` and `flapping-worker`.
+
+A killed worker without a standby stalled output for 2.8 s, against 1.0 s at a63d8e68, and a restart of all nodes for 64.9 s, against 39.8 s. The test
+now has a second dataflow, and the machine differed, so this neither shows nor excludes a regression.
+
+The highest fully recorded rate was 200,000 trades/s plus 50,000 on the second stream; no higher one was tried. At 2,000,000 events/s, `bullpen bench` ran with a standby,
+and each worker in its own network namespace. A sample of 15,453,814 rows equaled the reference. The highest latency was 5.4 s at the start, 1.7 s after a pause,
+1.8 s after an isolation, **2.5 s while the next standby started, and 3.8 s after a kill**. Two audits shared the machine, and the generator was up to 1.3 s late.
+The auditor had stopped a first attempt after 19 s of feed, at a latency of 12 s, because two other clusters were still running.
