@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.bullpen</groupId>
   <artifactId>bullpen</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A parallel streaming SQL engine</description>
 
@@ -32,6 +32,7 @@
     <module>tools/generator</module>
     <module>tools/broker</module>
     <module>tools/benchmark</module>
+    <module>testing/expectation</module>
     <module>testing/simulation</module>
     <module>testing/fixtures</module>
     <module>testing/faults</module>
@@ -171,6 +172,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-console</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-expectation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bullpen</groupId>
     <artifactId>bullpen</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>bullpen-security</artifactId>
@@ -24,6 +24,11 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-expectation</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bullpen</groupId>
     <artifactId>bullpen</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>bullpen-broker</artifactId>
@@ -43,6 +43,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-expectation</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.bullpen</groupId>
     <artifactId>bullpen</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>bullpen-generator</artifactId>
@@ -22,6 +22,11 @@
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-expectation</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

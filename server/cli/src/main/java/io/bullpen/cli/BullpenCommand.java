@@ -35,7 +35,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bullpen",
         description = "A parallel streaming SQL engine for Kafka.",
-        version = "bullpen 0.1.0",
+        version = "bullpen 0.3.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,
