@@ -62,9 +62,14 @@ public record ReferenceEntry(
         return effective;
     }
 
+    /** {@code change} edits the newest version, so it brings earlier changes forward that were deferred beyond its time. */
     ReferenceEntry withChange(Change change) {
+        Stream<Change> earlier = changes.stream()
+                .map(old -> old.timeNanos() <= change.timeNanos()
+                        ? old
+                        : new Change(change.timeNanos(), old.truncate(), old.deletedRows(), old.upsertedRows()));
         return new ReferenceEntry(
-                table, Stream.concat(changes.stream(), Stream.of(change)).toList());
+                table, Stream.concat(earlier, Stream.of(change)).toList());
     }
 
     private List<@Nullable Object> parseRow(List<@Nullable String> texts) {

@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
 final class WriteCommands {
@@ -171,6 +172,7 @@ final class WriteCommands {
                 ColumnLists.resolveColumns(table, statement.columns()).size(), data -> {
                     // The client can send the data long after the statement.
                     checkTablePrivilege();
+                    awaitDroppedReaders(statement.table());
                     RowEdit edit = awaitChange(notices -> editor.editRows(
                             statement.table(),
                             version -> new CopyReader(statement, version, notices).readEdit(data),
@@ -202,8 +204,21 @@ final class WriteCommands {
 
     int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
         checkTablePrivilege();
+        awaitDroppedReaders(table);
         return awaitChange(notices -> editor.editRows(table, edit, user, notices))
                 .getRowCount();
+    }
+
+    /** A dropped query would defer a change of reference table {@code table} to the time of its own streams. */
+    private void awaitDroppedReaders(String table) throws InterruptedException {
+        Catalog catalog = control.getCatalog();
+        Set<Integer> joiningDataflowIds = CatalogLookup.listCurrentQueries(catalog).stream()
+                .filter(entry -> CatalogLookup.readsTable(entry, table))
+                .map(QueryEntry::dataflowId)
+                .collect(Collectors.toSet());
+        awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, table)
+                && !joiningDataflowIds.contains(entry.dataflowId())
+                && CatalogLookup.findQuery(catalog, entry.query().name()).isEmpty());
     }
 
     private void checkTablePrivilege() {

@@ -111,10 +111,12 @@ class ReferenceStatementsTest extends SessionFixture {
         execute("CREATE QUERY q AS SELECT s.sector FROM trades t JOIN symbols s ON t.symbol = s.symbol");
         control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(5));
         execute("UPDATE symbols SET lot = 2");
-        control.earliestCutsByDataflow.clear();
+        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(5));
+        control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(3));
         execute("UPDATE symbols SET lot = 3");
-        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(5), toNanos(5));
+        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(3), toNanos(3));
 
+        control.earliestCutsByDataflow.clear();
         execute("DROP QUERY q; INSERT INTO symbols VALUES ('B', 'y', 4)");
         assertThat(listChangeTimes()).containsOnly(Long.MIN_VALUE);
         assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|3", "B|y|4");

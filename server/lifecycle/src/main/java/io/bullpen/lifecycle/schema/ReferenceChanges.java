@@ -4,8 +4,10 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.Statement.ObjectKind;
@@ -26,25 +28,41 @@ public final class ReferenceChanges {
         if (edit.isEmpty()) {
             return CompletableFuture.completedFuture(edit);
         }
-        Set<Integer> readingDataflowIds = context.catalog().queries().values().stream()
-                .filter(query -> CatalogLookup.readsTable(query, table))
-                .map(QueryEntry::dataflowId)
-                .collect(Collectors.toSet());
         ChangeContext recording = context.withHistory(Action.UPDATE, ObjectKind.TABLE, table, edit.formatSummary());
-        CompletableFuture<Catalog> recorded = readingDataflowIds.isEmpty()
-                ? recording.recordChanges(applyFromBeginning(entry, edit))
-                : applyAtCut(recording, entry, edit, readingDataflowIds);
+        CompletableFuture<Catalog> recorded =
+                listReaders(context.catalog(), table).isEmpty()
+                        ? recording.recordChanges(applyFromBeginning(entry, edit))
+                        : applyAtCut(recording, table, edit);
         return recorded.thenApply(_ -> edit);
     }
 
-    private static CompletableFuture<Catalog> applyAtCut(
-            ChangeContext context, ReferenceEntry entry, RowEdit edit, Set<Integer> dataflowIds) {
+    private static List<QueryEntry> listReaders(Catalog catalog, String table) {
+        return catalog.queries().values().stream()
+                .filter(query -> CatalogLookup.readsTable(query, table))
+                .toList();
+    }
+
+    /** A version whose dataflow has passed its end has joined the table up to that end, however far the dataflow has come. */
+    private static CompletableFuture<Catalog> applyAtCut(ChangeContext context, String table, RowEdit edit) {
+        ClusterStatus status = context.control().getStatus();
+        Set<Integer> heldIds = listReaders(context.catalog(), table).stream()
+                .filter(query -> query.endNanos()
+                        > status.findPublishedNanos(CatalogLookup.getDataflow(context.catalog(), query)))
+                .map(QueryEntry::dataflowId)
+                .collect(Collectors.toSet());
         return context.recordAtCut(
-                new ClusterControl.Hold.Steps(dataflow -> dataflowIds.contains(dataflow.id())),
-                (_, earliestCutNanos) -> {
-                    long timeNanos = Math.max(earliestCutNanos, getLastChangeNanos(entry));
-                    return CompletableFuture.completedFuture(List.of(
-                            new CatalogChange.ChangeReference(entry.table().name(), edit.toChange(timeNanos))));
+                new ClusterControl.Hold.Steps(dataflow -> heldIds.contains(dataflow.id())),
+                (latest, earliestCutNanos) -> {
+                    long timeNanos = listReaders(latest, table).stream()
+                            .filter(query -> !heldIds.contains(query.dataflowId()))
+                            .mapToLong(query -> Math.max(
+                                    query.endNanos(),
+                                    latest.findFailure(query.topic())
+                                            .map(QueryFailure::computeEndNanos)
+                                            .orElse(Long.MIN_VALUE)))
+                            .reduce(earliestCutNanos, Math::max);
+                    return CompletableFuture.completedFuture(
+                            List.of(new CatalogChange.ChangeReference(table, edit.toChange(timeNanos))));
                 });
     }
 

@@ -1,0 +1,56 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.lifecycle.schema.RowEdit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The query {@code batch} has deferred revision 1 of a reference table, because its stream is a day ahead. */
+class ReferenceChangeTest extends CatchUpFixture {
+    @BeforeEach
+    void deferChange() {
+        startClusterWithoutQuery("off");
+        createStream("backfill");
+        execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, revision VARCHAR)");
+        setRevision("r0");
+        execute("CREATE QUERY live AS SELECT revision FROM events JOIN names USING (name)");
+        execute("CREATE QUERY batch AS SELECT revision FROM backfill JOIN names USING (name)");
+        execute("ALTER TABLE backfill ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE".formatted(formatTime(86_400_000)));
+        runFeed(4000);
+        setRevision("r1");
+    }
+
+    @Test
+    void appliesAChangeAtOnceAfterTheQueryThatWasAheadIsDropped() {
+        execute("DROP QUERY batch");
+        runFeed(3000);
+
+        setRevision("r2");
+        runFeed(3000);
+
+        assertThat(readResults("live")).containsOnly("{\"revision\":\"r0\"}", "{\"revision\":\"r2\"}");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsTheVersionThatAReplacedDefinitionHasJoined() {
+        execute("CREATE OR REPLACE QUERY batch AS SELECT name AS revision FROM backfill");
+        runFeed(3000);
+        long switchNanos = getProgress("batch").entry().outputStartNanos();
+        execute("ALTER TABLE backfill ADVANCE WATERMARK TO TIMESTAMP '%s' FORCE".formatted(formatTime(2 * 86_400_000)));
+        runFeed(3000);
+
+        setRevision("r2");
+
+        assertThat(getCatalog().references().get("names").changes().getLast().timeNanos())
+                .isEqualTo(switchNanos);
+    }
+
+    private void setRevision(String revision) {
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", revision)));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+    }
+}
