@@ -113,7 +113,7 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
     }
 
     @Test
-    void latestUsesTheClockOnALiveStream() throws Exception {
+    void latestScansTheNewRecordsOfALiveStream() throws Exception {
         appendTrade(0, simulator.getElapsedMillis());
         createQuery("a", "latest");
         simulator.runFor(2_000);
@@ -122,7 +122,7 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
         logCalls.clear();
 
         assertThat(createQuery("b", "latest").startNanos()).isGreaterThan(toNanos(newestMillis));
-        assertThat(logCalls).doesNotContain("fetch", "listOffsets");
+        assertThat(logCalls).contains("fetch", "listOffsets");
     }
 
     @Test

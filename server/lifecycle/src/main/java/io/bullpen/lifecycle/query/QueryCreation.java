@@ -187,7 +187,7 @@ public final class QueryCreation {
         Long startNanos = versions.getFirst().draft().options().startNanos();
         return startNanos == null
                 ? placement.startAtLatest(tails, topics)
-                : topics.thenCompose(_ -> placement.startAtTime(startNanos, this::reportSkippedRecords));
+                : topics.thenCompose(_ -> placement.startAtTime(startNanos, tails, this::reportSkippedRecords));
     }
 
     private void reportOmittedWindows(Catalog catalog) {

@@ -22,6 +22,7 @@ import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,21 +59,55 @@ final class QueryPlacement {
             Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
 
         Optional<DataflowEntry> primary = findPrimary();
-        if (primary.isPresent()) {
-            return mapStreams(stream -> tails.apply(stream).boundLatestNanos(context.catalog(), context.getNowNanos()))
-                    .thenCombine(prerequisite, (times, _) -> Collections.max(times))
-                    .thenCompose(latestNanos -> joinAtNextCut(primary.get(), latestNanos));
+        Supplier<CompletableFuture<Catalog>> newDataflow = () -> scanStreams(tails, prerequisite)
+                .thenCompose(scans -> startDataflowAtLatest(scans, findLatestNanos(scans)));
+        if (primary.isEmpty()) {
+            return newDataflow.get();
         }
+        return mapStreams(stream -> tails.apply(stream)
+                        .boundLatestNanos(context.catalog(), context.control().getStatus(), context.getNowNanos()))
+                .thenCombine(prerequisite, (times, _) -> CutTimes.roundUpToSecond(Collections.max(times)))
+                .thenCompose(latestNanos -> findDataflowAt(primary.get(), latestNanos)
+                        .map(dataflow -> joinAtNextCut(dataflow, latestNanos))
+                        .orElseGet(newDataflow));
+    }
+
+    /**
+     * Is {@link #startAtTime(long, Consumer)}, except that a new primary dataflow begins at {@code 'latest'} if the start is
+     * in the future, so that other queries can join it meanwhile. The clock only decides whether that is worth a scan.
+     */
+    CompletableFuture<Catalog> startAtTime(
+            long startNanos, Function<StreamEntry, StreamTail> tails, Consumer<StartPoints> pointCheck) {
+        if (findPrimary().isPresent() || startNanos <= context.getNowNanos()) {
+            return startAtTime(startNanos, pointCheck);
+        }
+        return scanStreams(tails, CompletableFuture.allOf())
+                .thenCompose(scans -> findLatestNanos(scans) <= startNanos
+                        ? startDataflowAtLatest(scans, startNanos)
+                        : startAtTime(startNanos, pointCheck));
+    }
+
+    /** Returns the dataflow that {@code 'latest'} joins. One that still awaits its start drops the rows before that. */
+    private Optional<DataflowEntry> findDataflowAt(DataflowEntry primary, long latestNanos) {
+        if (primary.startNanos() <= latestNanos
+                || primary.startNanos() < context.control().getStatus().findPublishedNanos(primary)) {
+            return Optional.of(primary);
+        }
+        return CatalogLookup.listDataflows(context.catalog(), group).stream()
+                .filter(dataflow -> dataflow.error() == null && dataflow.startNanos() <= latestNanos)
+                .max(Comparator.comparingLong(DataflowEntry::startNanos));
+    }
+
+    private CompletableFuture<List<ScannedStream>> scanStreams(
+            Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
         return mapStreams(stream -> {
-                    StreamTail tail = tails.apply(stream);
-                    return context.checkSourceTopic(stream)
-                            .thenCombine(prerequisite, (topic, _) -> topic)
-                            .thenCompose(topic -> context.log()
-                                    .listOffsets(stream.table().topic())
-                                    .thenComposeAsync(
-                                            offsets -> scanStream(stream, tail, topic, offsets), context.executor()));
-                })
-                .thenCompose(this::startDataflowAtLatest);
+            StreamTail tail = tails.apply(stream);
+            return context.checkSourceTopic(stream)
+                    .thenCombine(prerequisite, (topic, _) -> topic)
+                    .thenCompose(topic -> context.log()
+                            .listOffsets(stream.table().topic())
+                            .thenComposeAsync(offsets -> scanStream(stream, tail, topic, offsets), context.executor()));
+        });
     }
 
     private CompletableFuture<ScannedStream> scanStream(
@@ -91,11 +126,16 @@ final class QueryPlacement {
         });
     }
 
-    private CompletableFuture<Catalog> startDataflowAtLatest(List<ScannedStream> scans) {
-        long startNanos = CutTimes.roundUpToSecond(
+    private static long findLatestNanos(List<ScannedStream> scans) {
+        return CutTimes.roundUpToSecond(
                 scans.stream().mapToLong(ScannedStream::latestNanos).max().orElseThrow());
+    }
+
+    /** The versions start at {@code queryStartNanos}, which is at least {@link #findLatestNanos}. */
+    private CompletableFuture<Catalog> startDataflowAtLatest(List<ScannedStream> scans, long queryStartNanos) {
+        long startNanos = findLatestNanos(scans);
         if (startNanos == Long.MIN_VALUE) {
-            return startFromMarks(startNanos, _ -> {});
+            return startFromMarks(startNanos, queryStartNanos, _ -> {});
         }
         List<LatestStart> starts = scans.stream().map(ScannedStream::start).toList();
         return Dataflows.collectPoints(
@@ -103,12 +143,13 @@ final class QueryPlacement {
                         input -> scans.get(input.index())
                                 .start()
                                 .findStartPoints(startNanos, context.listMarks(input.table())))
-                .thenCompose(points -> startDataflow(startNanos, points, starts));
+                .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, starts));
     }
 
     /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
     CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
-        return continueUnlessRecorded(tryJoinAny(startNanos, _ -> true), () -> startFromMarks(startNanos, pointCheck));
+        return continueUnlessRecorded(
+                tryJoinAny(startNanos, _ -> true), () -> startFromMarks(startNanos, startNanos, pointCheck));
     }
 
     /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */
@@ -117,7 +158,7 @@ final class QueryPlacement {
                 .allMatch(point -> point.offset()
                         <= SourcePoint.selectPoint(points, point.partition()).offset());
         return continueUnlessRecorded(
-                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, points, List.of()));
+                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, startNanos, points, List.of()));
     }
 
     /**
@@ -172,7 +213,8 @@ final class QueryPlacement {
     }
 
     /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
-    private CompletableFuture<Catalog> startFromMarks(long startNanos, Consumer<StartPoints> pointCheck) {
+    private CompletableFuture<Catalog> startFromMarks(
+            long startNanos, long queryStartNanos, Consumer<StartPoints> pointCheck) {
         return Dataflows.collectPoints(plan, input -> {
                     StreamEntry stream = streams.get(input.index());
                     return context.log().listOffsets(stream.table().topic()).thenApply(offsets -> {
@@ -182,11 +224,11 @@ final class QueryPlacement {
                         return start.points();
                     });
                 })
-                .thenCompose(points -> startDataflow(startNanos, points, List.of()));
+                .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, List.of()));
     }
 
     private CompletableFuture<Catalog> startDataflow(
-            long startNanos, List<SourcePoint> points, List<LatestStart> starts) {
+            long startNanos, long queryStartNanos, List<SourcePoint> points, List<LatestStart> starts) {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
             if (starts.stream().anyMatch(start -> start.isOutdatedBy(latest))) {
@@ -196,7 +238,7 @@ final class QueryPlacement {
                     Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
             List<CatalogChange> changes = new ArrayList<>();
             starts.forEach(start -> changes.addAll(start.getChanges()));
-            changes.addAll(QueryVersion.listChanges(versions, context, dataflow, startNanos));
+            changes.addAll(QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
             return CompletableFuture.completedFuture(changes);
         });
     }

@@ -78,10 +78,6 @@ public final class LatestStart {
         return tail;
     }
 
-    long getNowNanos() {
-        return nowNanos;
-    }
-
     /** Returns {@link TailScan#computeLatestNanos}. */
     public CompletableFuture<Long> scanLatestNanos() {
         return tail.scanWatermarks(catalog, nowNanos, offsets).thenApply(_ -> tail.computeLatestNanos());

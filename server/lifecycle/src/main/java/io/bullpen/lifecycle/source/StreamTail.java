@@ -1,6 +1,7 @@
 package io.bullpen.lifecycle.source;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.table.StreamTable;
 import java.util.concurrent.CompletableFuture;
@@ -8,20 +9,10 @@ import java.util.concurrent.Executor;
 
 /** Finds {@code 'start' = 'latest'} for the queries that join a running dataflow. One operation runs at a time. */
 public final class StreamTail {
-    /** A stream is live if its newest event time is at most this far behind the clock. */
-    private static final long LIVE_DELAY_NANOS = 1_000_000_000L;
-
-    /** How long a stream counts as live without another scan. */
-    private static final long LIVE_VALIDITY_NANOS = 5_000_000_000L;
-
-    /** The 1 ms by which a capped event time can exceed its log timestamp. */
-    private static final long CAP_MARGIN_NANOS = 1_000_000L;
-
     private final LogService log;
     private final Executor executor;
     private final StreamTable table;
     private TailScan scan;
-    private long liveUntilNanos = Long.MIN_VALUE;
 
     public StreamTail(LogService log, Executor executor, StreamTable table) {
         this.log = log;
@@ -31,34 +22,21 @@ public final class StreamTail {
     }
 
     /**
-     * Returns at least {@link TailScan#computeLatestNanos}, without I/O on a stream that was recently live. There a scan
-     * would find new records for every statement, and the clock is a close upper bound because log timestamps cap event
-     * times.
+     * Returns {@link TailScan#computeLatestNanos}. A scan passes over the records that are too far ahead of its clock, so
+     * the newest time that a reader in {@code status} has accepted replaces a {@code nowNanos} that is behind it.
      */
-    public CompletableFuture<Long> boundLatestNanos(Catalog catalog, long nowNanos) {
-        if (nowNanos < liveUntilNanos) {
-            return CompletableFuture.completedFuture(
-                    Math.max(scan.computeLatestNanos(), nowNanos + CAP_MARGIN_NANOS + 1));
-        }
+    public CompletableFuture<Long> boundLatestNanos(Catalog catalog, ClusterStatus status, long nowNanos) {
+        long clockNanos = catalog.listDataflows(table.name()).stream()
+                .flatMap(dataflow -> status.listPartitions(dataflow, table.name()).stream())
+                .mapToLong(reader -> reader.watermarkNanos() + table.latenessNanos())
+                .reduce(nowNanos, Math::max);
         return log.listOffsets(table.topic())
-                .thenComposeAsync(offsets -> scan.scanRecords(catalog, nowNanos, offsets), executor)
-                .thenApply(_ -> {
-                    updateLiveness(nowNanos);
-                    return scan.computeLatestNanos();
-                });
+                .thenComposeAsync(offsets -> scan.scanRecords(catalog, clockNanos, offsets), executor)
+                .thenApply(_ -> scan.computeLatestNanos());
     }
 
     /** Continues from the finished scan of {@code start}, so that the next statement need not repeat it. */
     public void adoptScan(LatestStart start) {
         scan = start.getTail();
-        updateLiveness(start.getNowNanos());
-    }
-
-    private void updateLiveness(long nowNanos) {
-        long newestNanos = scan.findNewestNanos();
-        boolean live = table.maxFutureSkewNanos() != null
-                && newestNanos >= nowNanos - LIVE_DELAY_NANOS
-                && newestNanos <= nowNanos + LIVE_DELAY_NANOS;
-        liveUntilNanos = live ? nowNanos + LIVE_VALIDITY_NANOS : Long.MIN_VALUE;
     }
 }

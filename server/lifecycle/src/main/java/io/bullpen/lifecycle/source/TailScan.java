@@ -55,7 +55,7 @@ final class TailScan {
                         if (ranges.get(index).end() - reachedOffsets.get(index) == maxRecords) {
                             throw new QueryException(
                                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                    "an open transaction hides the last %d records of partition %d of topic \"%s\"; try again after it ends, or set 'start' to a timestamp"
+                                    "an open transaction hides the last %d records of partition %d of topic \"%s\"; try again after it ends, or set 'start' to a past timestamp"
                                             .formatted(maxRecords, index, table.topic()));
                         }
                         partitions.get(index).finishScan(reachedOffsets.get(index));

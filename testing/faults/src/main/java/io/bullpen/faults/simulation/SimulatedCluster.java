@@ -7,6 +7,7 @@ import io.bullpen.cluster.worker.Worker;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
@@ -79,7 +80,8 @@ public final class SimulatedCluster {
                 environment,
                 new LifecycleSupervisor(environment),
                 getProcess(name).createThread());
-        InstantSource clock = () -> Instant.ofEpochMilli(simulator.getEpochMillis());
+        Scheduler clockThread = getProcess(name).createThread();
+        InstantSource clock = () -> Instant.ofEpochMilli(clockThread.getEpochMillis());
         CatalogEditor editor = new CatalogEditor(
                 coordinator,
                 environment.log(),
