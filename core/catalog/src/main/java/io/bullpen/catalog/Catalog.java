@@ -272,6 +272,12 @@ public record Catalog(
                 .toList();
     }
 
+    /** Returns true if {@code dataflow} rebuilds the state of a replacement, and has the output of no query. */
+    public boolean onlyRebuilds(DataflowEntry dataflow) {
+        List<QueryEntry> entries = listQueries(dataflow.id());
+        return !dataflow.primary() && !entries.isEmpty() && entries.stream().noneMatch(QueryEntry::hasOutput);
+    }
+
     /** Returns the dataflows that run no {@code retained} query, and are needed for neither the merge nor the side outputs of one, oldest first. */
     public List<DataflowEntry> listUnusedDataflows(Predicate<QueryEntry> retained) {
         Set<Integer> usedIds = queries.values().stream()

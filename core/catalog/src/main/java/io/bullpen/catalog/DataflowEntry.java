@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param startNanos the time below which accepted rows are dropped
  * @param startPoints where reading begins; a partition without a point begins at offset 0
  * @param sideOutputRanges see {@link #getOwnedOffsets}
- * @param sharedPoints from where dataflows of other groups rely on its side outputs
+ * @param sharedPoints from where dataflows of other groups, and former ones of its own, rely on its side outputs
  * @param primary true for the dataflow that new queries of its group join, and false for a catch-up dataflow
  * @param archiveId for a side-output pass, the dataflow whose archive it reads; otherwise null
  * @param archiveInputIndex for a side-output pass, the index of its stream in that dataflow

@@ -33,7 +33,7 @@ public record OffsetSet(List<OffsetRange> ranges) {
         return subtract(startingAt(offset));
     }
 
-    OffsetSet retainFrom(long offset) {
+    public OffsetSet retainFrom(long offset) {
         return subtract(retainBelow(offset));
     }
 

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -116,13 +115,16 @@ public final class PositionLog {
             LogService log, Namespace namespace, QueryEntry suspended) {
         int queryId = suspended.query().id();
         return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
-            NavigableMap<Integer, List<SavedPart>> partsByGeneration = snapshot.decodePayloads(queryId).stream()
+            List<SavedPart> stored = snapshot.decodePayloads(queryId).stream()
                     .map(value -> (SavedPart) JSON.decodeValue(decompressValue(value), Progress.class))
                     .sorted(Comparator.comparingInt(SavedPart::task))
-                    .collect(Collectors.groupingBy(SavedPart::generation, TreeMap::new, Collectors.toList()));
-            List<SavedPart> parts = partsByGeneration.isEmpty()
-                    ? List.of()
-                    : partsByGeneration.lastEntry().getValue();
+                    .toList();
+            // Every generation replaces the part of task 0. Their numbers give no order, because a merge changes the
+            // dataflow.
+            List<SavedPart> parts = stored.stream()
+                    .filter(part -> part.generation() == stored.getFirst().generation()
+                            && part.taskCount() == stored.getFirst().taskCount())
+                    .toList();
             if (parts.isEmpty() || parts.size() != parts.getFirst().taskCount()) {
                 throw new QueryException(
                         SqlState.DATA_CORRUPTED,

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A new dataflow owns the offsets from its start that no other one owns.
- *   <li>An owner on which another {@link QueryGroup} relies can stall, fail or be removed independently of it. It then
- *       <em>releases</em> its unread offsets to a new {@linkplain DataflowEntry#isSideOutputPass side-output pass}.
- *   <li>That pass <em>hands over</em> all future offsets to a primary dataflow, and ends when it has read the others.
+ *   <li>An owner on which another dataflow relies, or has relied, can stall, fail or be removed independently of it. It
+ *       then <em>releases</em> its unread offsets to a new {@linkplain DataflowEntry#isSideOutputPass side-output pass}.
+ *   <li>That pass <em>hands over</em> all future offsets to a dataflow with queries, and ends when it has read the others.
+ *       A catch-up dataflow hands them on to a primary one before it merges.
  * </ol>
  */
 public record SideOutputOwnership(Catalog catalog, String table) {
@@ -44,15 +46,36 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                     .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
                     .ifPresent(changes::add);
         }
+        if (!recovery.readPositions().isEmpty()) {
+            changes.addAll(listDeparture(catalog, stopped, _ -> true));
+        }
         changes.add(new CatalogChange.RemoveDataflow(stopped.id()));
+        return changes;
+    }
+
+    /** Returns the changes after which the selected owners in the group of {@code reader} share its offsets without it. */
+    public static List<CatalogChange> listDeparture(
+            Catalog catalog, DataflowEntry reader, Predicate<DataflowEntry> selector) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (DataflowEntry owner : catalog.dataflows().values()) {
+            if (isInSameGroup(reader, owner) && selector.test(owner)) {
+                DataflowEntry shared = shareOffsets(owner, reader);
+                owner.listTables().stream()
+                        .filter(table -> !shared.listSharedPoints(table).equals(owner.listSharedPoints(table)))
+                        .map(table ->
+                                new DataflowChange.SetSideOutputs(table, Map.of(), shared.listSharedPoints(table)))
+                        .forEach(change -> changes.add(change.forDataflow(owner.id())));
+            }
+        }
         return changes;
     }
 
     /** Returns {@code owner} with the points from which the new dataflow {@code reader} relies on it. */
     static DataflowEntry addReader(DataflowEntry owner, DataflowEntry reader) {
-        if (owner.isSideOutputPass() || !isInOtherGroup(reader, owner)) {
-            return owner;
-        }
+        return owner.isSideOutputPass() || !isInOtherGroup(reader, owner) ? owner : shareOffsets(owner, reader);
+    }
+
+    private static DataflowEntry shareOffsets(DataflowEntry owner, DataflowEntry reader) {
         DataflowEntry result = owner;
         for (DataflowInput input : owner.listInputs()) {
             String table = input.table();
@@ -61,14 +84,22 @@ public record SideOutputOwnership(Catalog catalog, String table) {
             if (starts.stream()
                     .anyMatch(start -> start.offset()
                             < owner.getOwnedOffsets(table, start.partition()).getEnd())) {
+                List<SourcePoint> shared = owner.listSharedPoints(table);
+                // A reader without a point in an added partition reads that from offset 0.
+                int partitionCount = shared.isEmpty() ? starts.size() : Math.min(shared.size(), starts.size());
                 result = result.withSideOutputs(
                         table,
                         Map.of(),
-                        mergePoints(
-                                List.of(owner.listSharedPoints(table), starts), BinaryOperator.minBy(OFFSET_ORDER)));
+                        mergePoints(List.of(shared, starts), BinaryOperator.minBy(OFFSET_ORDER))
+                                .subList(0, partitionCount));
             }
         }
         return result;
+    }
+
+    /** Returns true if a dataflow has relied on {@code owner} that is in another group, or no longer exists. */
+    public boolean hasSharedPoints(DataflowEntry owner) {
+        return !owner.listSharedPoints(table).isEmpty();
     }
 
     /** Returns {@code created}, which is not in the catalog yet, with the offsets that it owns. */
@@ -91,7 +122,13 @@ public record SideOutputOwnership(Catalog catalog, String table) {
      * @param readPoints where its readers are, as far as they run
      */
     public Optional<DataflowEntry> planPass(DataflowEntry owner, List<SourcePoint> readPoints, int passId) {
-        List<SourcePoint> sharedPoints = owner.listSharedPoints(table);
+        DataflowEntry shared = owner;
+        for (DataflowEntry reader : catalog.listDataflows(table)) {
+            if (isInSameGroup(reader, owner)) {
+                shared = shareOffsets(shared, reader);
+            }
+        }
+        List<SourcePoint> sharedPoints = shared.listSharedPoints(table);
         if (sharedPoints.isEmpty()) {
             return Optional.empty();
         }
@@ -150,7 +187,14 @@ public record SideOutputOwnership(Catalog catalog, String table) {
         return changes;
     }
 
-    /** Dataflows of one group stall together, and {@link Catalog#listUnusedDataflows} keeps one for the others. */
+    /** Such a reader needs no shared points while it exists, and none at all if it merges into {@code owner}. */
+    private static boolean isInSameGroup(DataflowEntry reader, DataflowEntry owner) {
+        return reader.id() != owner.id()
+                && !reader.isSideOutputPass()
+                && !owner.isSideOutputPass()
+                && reader.getGroup().equals(owner.getGroup());
+    }
+
     private static boolean isInOtherGroup(DataflowEntry reader, DataflowEntry owner) {
         return !reader.isSideOutputPass() && !reader.getGroup().equals(owner.getGroup());
     }

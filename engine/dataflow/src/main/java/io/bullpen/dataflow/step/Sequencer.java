@@ -78,8 +78,12 @@ public final class Sequencer {
     /** The active generation's committed position and later step ends, or null if this generation is the active one. */
     private @Nullable NavigableSet<Position> followedEnds;
 
-    /** Identifies a plan and the versions of the reference tables that it joins. */
-    private record PlanVersion(List<Integer> queryIds, PlanChoices choices, long referenceChangeCount) {}
+    /**
+     * Identifies a plan, the versions of the reference tables that it joins, and the state that is saved on entering it.
+     * A merge can add a query that is suspended there, and so changes {@code savedQueryIds} alone.
+     */
+    private record PlanVersion(
+            List<Integer> queryIds, List<Integer> savedQueryIds, PlanChoices choices, long referenceChangeCount) {}
 
     /**
      * Continues from the recovery of the generation of {@code dataflow}, which is a standby unless it is active.
@@ -174,6 +178,10 @@ public final class Sequencer {
         List<StandingQuery> queries = source.listRunningQueries(dataflow.id(), lastEnd.timeNanos());
         return new PlanVersion(
                 queries.stream().map(StandingQuery::id).toList(),
+                source.listAssignedQueries(dataflow.id(), lastEnd.timeNanos()).stream()
+                        .filter(entry -> entry.isSavedAt(lastEnd.timeNanos()))
+                        .map(entry -> entry.query().id())
+                        .toList(),
                 source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()),
                 source.listJoinedTables(queries).stream()
                         .flatMap(table -> table.changes().stream())

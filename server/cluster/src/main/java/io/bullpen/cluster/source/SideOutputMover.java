@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +62,8 @@ public final class SideOutputMover {
 
     private CompletableFuture<?> updateStream(String table, ClusterStatus earlier) {
         List<DataflowEntry> dataflows = control.getCatalog().listDataflows(table);
-        if (isHandoverDue(dataflows, table)) {
-            return handOver(table);
+        if (isHandoverDue(control.getCatalog(), table, earlier)) {
+            return handOver(table, earlier);
         }
         for (DataflowEntry dataflow : dataflows) {
             if (isFinishedPass(dataflow, table)) {
@@ -95,14 +96,27 @@ public final class SideOutputMover {
         if (!owner.isStopped() && !(earlier.isRunning(owner) && status.isRunning(owner))) {
             return false;
         }
-        return new SideOutputOwnership(catalog, table)
+        SideOutputOwnership ownership = new SideOutputOwnership(catalog, table);
+        return ownership
                 .planPass(owner, toPoints(status.listPartitions(owner, table).stream()), catalog.nextId())
-                .filter(pass -> catalog.listDataflows(table).stream()
-                        .filter(reader -> !reader.isSideOutputPass())
-                        .flatMap(reader -> earlier.listPartitions(reader, table).stream())
-                        .anyMatch(read ->
-                                pass.getOwnedOffsets(table, read.partition()).startsBelow(read.nextOffset())))
+                .filter(pass -> streamReaders(catalog, table).anyMatch(reader -> {
+                    // After a merge, a dataflow stands for a reader that started below its own start.
+                    List<SourcePoint> starts = ownership.hasSharedPoints(owner)
+                            ? List.of()
+                            : reader.getInput(table).selectPoints(reader.startPoints());
+                    return earlier.listPartitions(reader, table).stream()
+                            .anyMatch(read -> pass.getOwnedOffsets(table, read.partition())
+                                    .retainFrom(SourcePoint.selectPoint(starts, read.partition())
+                                            .offset())
+                                    .startsBelow(read.nextOffset()));
+                }))
                 .isPresent();
+    }
+
+    /** Returns the dataflows whose results can omit a record. */
+    private static Stream<DataflowEntry> streamReaders(Catalog catalog, String table) {
+        return catalog.listDataflows(table).stream()
+                .filter(dataflow -> !dataflow.isSideOutputPass() && !catalog.onlyRebuilds(dataflow));
     }
 
     private static List<SourcePoint> toPoints(Stream<TaskStatus.PartitionStatus> reports) {
@@ -130,31 +144,37 @@ public final class SideOutputMover {
     }
 
     /** A pass keeps the future offsets for as long as the stream has other dataflows, none of which can take them. */
-    private boolean isHandoverDue(List<DataflowEntry> dataflows, String table) {
-        return dataflows.stream().anyMatch(dataflow -> dataflow.isSideOutputPass() && dataflow.ownsFutureOffsets(table))
-                && (findSuccessor(dataflows, table).isPresent()
-                        || dataflows.stream().allMatch(DataflowEntry::isSideOutputPass));
-    }
-
-    private Optional<DataflowEntry> findSuccessor(List<DataflowEntry> dataflows, String table) {
+    private boolean isHandoverDue(Catalog catalog, String table, ClusterStatus earlier) {
+        List<DataflowEntry> dataflows = catalog.listDataflows(table);
         return dataflows.stream()
-                .filter(dataflow -> dataflow.primary() && dataflow.error() == null)
-                .max(Comparator.comparingLong(dataflow -> control.getStatus().listPartitions(dataflow, table).stream()
-                        .mapToLong(TaskStatus.PartitionStatus::nextOffset)
-                        .sum()));
+                .filter(owner -> !owner.primary() && owner.ownsFutureOffsets(table))
+                .anyMatch(owner -> findSuccessor(catalog, table, earlier)
+                        .map(successor -> owner.isSideOutputPass() || successor.primary())
+                        .orElseGet(() -> dataflows.stream().allMatch(DataflowEntry::isSideOutputPass)));
     }
 
-    private CompletableFuture<Catalog> handOver(String table) {
+    /** Returns the most advanced dataflow. A catch-up dataflow counts with its {@code earlier} offsets, and loses a tie. */
+    private Optional<DataflowEntry> findSuccessor(Catalog catalog, String table, ClusterStatus earlier) {
+        ToLongFunction<DataflowEntry> sumOffsets = dataflow -> {
+            ClusterStatus status = !dataflow.primary() && earlier.isRunning(dataflow) ? earlier : control.getStatus();
+            return status.listPartitions(dataflow, table).stream()
+                    .mapToLong(TaskStatus.PartitionStatus::nextOffset)
+                    .sum();
+        };
+        return streamReaders(catalog, table)
+                .filter(dataflow -> dataflow.error() == null)
+                .max(Comparator.comparingLong(sumOffsets).thenComparing(DataflowEntry::primary));
+    }
+
+    private CompletableFuture<Catalog> handOver(String table, ClusterStatus earlier) {
         StreamEntry stream = control.getCatalog().getStream(table);
-        ClusterControl.Update update =
-                (catalog, _) -> log.listOffsets(stream.table().topic()).thenApply(stored -> {
-                    List<DataflowEntry> dataflows = catalog.listDataflows(table);
-                    return isHandoverDue(dataflows, table)
-                            ? new SideOutputOwnership(catalog, table)
-                                    .listHandover(
-                                            findSuccessor(dataflows, table).orElse(null), stored)
-                            : List.of();
-                });
+        ClusterControl.Update update = (catalog, _) -> log.listOffsets(
+                        stream.table().topic())
+                .thenApply(stored -> isHandoverDue(catalog, table, earlier)
+                        ? new SideOutputOwnership(catalog, table)
+                                .listHandover(
+                                        findSuccessor(catalog, table, earlier).orElse(null), stored)
+                        : List.of());
         // Without this check, a deleted topic would cost a hold and a transaction in every poll.
         return log.describeTopic(stream.table().topic())
                 .thenCompose(topic -> topic.filter(found -> found.id().equals(stream.topicId()))

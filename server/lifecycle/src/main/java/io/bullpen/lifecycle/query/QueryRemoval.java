@@ -9,7 +9,6 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.lifecycle.transaction.Dependents;
@@ -46,26 +45,24 @@ public final class QueryRemoval {
         DataflowEntry dataflow = CatalogLookup.getDataflow(
                 catalog, QueryLineage.of(catalog, dropped).getLastWriter());
         ChangeContext recording = context.withHistory(Action.DROP, ObjectKind.QUERY, statement.name(), dropped.sql());
-        // A failed dataflow reaches no cut, and purged results need none.
-        List<DataflowEntry> unused = listUnused(
-                catalog, dataflow.listTables(), entry -> !entry.topic().equals(dropped.topic()));
-        if (unused.contains(dataflow) && (dataflow.error() != null || statement.purge())) {
-            return Dataflows.removeDataflows(context, unused).thenCompose(latest -> {
-                // A merge may have moved the query out of its dataflow before that was removed.
-                if (latest.queries().containsKey(dropped.query().id())) {
-                    throw new CatalogChangedException();
-                }
-                return recording.recordHistory();
-            });
-        }
         long earliestNanos = statement.purge() ? Long.MIN_VALUE : catalog.findEarliestEndNanos(dropped.topic());
+        // One transaction ends all versions, so the coordinator completes the removals if they are interrupted.
         return recording
                 .recordAtCut(
                         dataflow.id(),
                         (latest, cutNanos) ->
                                 endVersions(latest, dropped, dataflow.id(), Math.max(cutNanos, earliestNanos)))
-                .thenCompose(latest -> Dataflows.removeDataflows(
-                        context, listUnused(latest, dataflow.listTables(), entry -> isNeeded(latest, entry))));
+                .thenCompose(latest -> {
+                    // A failed dataflow reaches no cut, and purged results need none.
+                    boolean skipsCut = dataflow.error() != null || statement.purge();
+                    return Dataflows.removeDataflows(
+                            context,
+                            listUnused(
+                                    latest,
+                                    dataflow.listTables(),
+                                    entry -> isNeeded(latest, entry)
+                                            && !(skipsCut && entry.topic().equals(dropped.topic()))));
+                });
     }
 
     private static List<DataflowEntry> listUnused(

@@ -9,6 +9,7 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.OffsetSet;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.cluster.adaptation.LatencyMonitor;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -43,6 +44,9 @@ final class DataflowMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
     private static final int POLL_MILLIS = 25;
     private static final long MAX_LAG_NANOS = 500_000_000;
+    /** How far the source may be ahead. Its results, and every cut, wait until the primary has reached the merge. */
+    private static final long MAX_LEAD_NANOS = 2_000_000_000;
+
     private static final int MAX_DEFERRAL_MILLIS = 180_000;
     private static final int FIRST_TIMEOUT_MILLIS = 1000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
@@ -102,6 +106,7 @@ final class DataflowMerger {
         if (source.primary()
                 || !primary.primary()
                 || source.isSideOutputPass()
+                || source.listTables().stream().anyMatch(source::ownsFutureOffsets)
                 || !source.getGroup().equals(primary.getGroup())) {
             return false;
         }
@@ -111,8 +116,15 @@ final class DataflowMerger {
                 && status.isRunning(primary)
                 && sourceNanos >= primary.startNanos()
                 && sourceNanos + MAX_LAG_NANOS >= status.findCommittedNanos(primary)
+                && isWithinLead(source, sourceNanos, primary)
                 // The checkpoint of the merge normally commits them, so only a retry waits for an earlier one.
                 && (failureCount == 0 || hasCommittedSideOutputs(source, status.findCheckpoint(source)));
+    }
+
+    /** A rebuild has no results to delay, and must also replace a definition that is too slow to catch up. */
+    private boolean isWithinLead(DataflowEntry source, long sourceNanos, DataflowEntry primary) {
+        return sourceNanos <= control.getStatus().findCommittedNanos(primary) + MAX_LEAD_NANOS
+                || control.getCatalog().onlyRebuilds(source);
     }
 
     /** The deferral is limited, because the second pass over the stream may itself be what keeps the latency high. */
@@ -151,6 +163,10 @@ final class DataflowMerger {
         if (source == null || remainingMillis <= 0) {
             return cancelMerge(primary, merge);
         }
+        // The reports that led to the proposal can be far below its cut.
+        if (!isWithinLead(source, merge.timeNanos(), primary)) {
+            return CompletableFuture.allOf();
+        }
         CompletableFuture<Optional<Generation.Recovery>> timeout = new CompletableFuture<>();
         term.schedule(remainingMillis, () -> timeout.complete(Optional.empty()));
         return PositionLog.readRecovery(
@@ -169,15 +185,16 @@ final class DataflowMerger {
                             if (recovery.isEmpty()) {
                                 return CompletableFuture.completedFuture(control.getCatalog());
                             }
-                            var mark = new ReplayMark(
-                                    source.id(),
-                                    merge.timeNanos(),
-                                    recovery.get().checkpoint().replayPoints());
-                            return hasCommittedSideOutputs(source, mark)
+                            return hasCommittedSideOutputs(source, toMark(merge, recovery.get()))
                                     ? completeMerge(primary, merge, recovery.get())
                                     : cancelMerge(primary, merge);
                         },
                         term);
+    }
+
+    private static ReplayMark toMark(Merge merge, Generation.Recovery source) {
+        return new ReplayMark(
+                merge.sourceId(), merge.timeNanos(), source.checkpoint().replayPoints());
     }
 
     private int countDoublings() {
@@ -200,9 +217,11 @@ final class DataflowMerger {
     /** The source needs no fence: its output up to the checkpoint is committed, and it starts no further step. */
     private CompletableFuture<Catalog> completeMerge(DataflowEntry primary, Merge merge, Generation.Recovery source) {
         return control.recordChanges(catalog -> {
+            DataflowEntry merged = catalog.dataflows().get(merge.sourceId());
             // A recovery that is in progress would replace the row counts that the merge adds.
             if (!catalog.listMerges(primary.id()).contains(merge)
-                    || !catalog.dataflows().containsKey(merge.sourceId())
+                    || merged == null
+                    || !hasCommittedSideOutputs(merged, toMark(merge, source))
                     || !catalog.isActive(
                             primary.id(),
                             Objects.requireNonNull(primary.generation()).number())) {
@@ -216,10 +235,13 @@ final class DataflowMerger {
             failureCount = 0;
             // Heartbeats have yet to show the latency that this merge causes.
             nextAttemptMillis = term.getElapsedMillis() + FIRST_BACKOFF_MILLIS;
-            return List.of(new CatalogChange.CompleteMerge(
+            List<CatalogChange> changes =
+                    new ArrayList<>(SideOutputOwnership.listDeparture(catalog, merged, owner -> !owner.primary()));
+            changes.add(new CatalogChange.CompleteMerge(
                     primary.id(),
                     new Merge(merge.sourceId(), merge.timeNanos(), source.checkpoint()),
                     source.rowCounts()));
+            return changes;
         });
     }
 

@@ -4,7 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Removes a dropped query from the catalog once a checkpoint has passed its end, so that its output is complete and no
@@ -24,6 +27,28 @@ record QueryCollector(ClusterControl control, Scope term) {
 
     void start() {
         term.repeatWithDelay(POLL_MILLIS, this::removeFinished);
+        term.repeatWithDelay(POLL_MILLIS, this::endOrphans);
+    }
+
+    private CompletableFuture<?> endOrphans() {
+        return Futures.collectAll(streamOrphans(control.getCatalog())
+                .map(QueryEntry::dataflowId)
+                .distinct()
+                .map(id -> control.recordAtCut(
+                        dataflow -> dataflow.id() == id,
+                        (latest, cutNanos) -> streamOrphans(latest)
+                                .filter(entry -> entry.dataflowId() == id)
+                                .map(entry -> entry.endBy(cutNanos))
+                                .toList()))
+                .toList());
+    }
+
+    /** Returns the writers that await a successor although their query is dropped. A catalog of release 0.2.0 can have them. */
+    private static Stream<QueryEntry> streamOrphans(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.hasOutput()
+                        && entry.endNanos() == QueryEntry.PENDING_END
+                        && QueryLineage.of(catalog, entry).findCurrent().isEmpty());
     }
 
     private CompletableFuture<?> removeFinished() {

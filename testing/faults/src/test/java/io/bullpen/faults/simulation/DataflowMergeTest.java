@@ -1,0 +1,116 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SavedState;
+import io.bullpen.environment.log.LogWriter;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataflowMergeTest extends CatchUpFixture {
+    @Test
+    void savesTheStateOfAQueryThatIsSuspendedAtItsMerge() {
+        startCluster("off");
+        runFeed(5000);
+        simulator.runFor(5000);
+        // A merge that has just completed defers the next one until after the suspension.
+        execute("CREATE QUERY other WITH ('start' = 'earliest') AS SELECT name FROM events");
+        simulator.runUntil(() -> getCatalog().dataflows().size() == 1, 10_000);
+        runFeed(300);
+        execute("CREATE QUERY limited WITH ('start' = 'earliest', 'max-state' = '1 B') AS " + TOTALS);
+        cluster.getProcess("worker").delayCommits("bullpen.state", 1500);
+        simulator.runFor(5000);
+        cluster.getProcess("worker").delayCommits("bullpen.state", 0);
+        simulator.runFor(20_000);
+        assertThat(getCatalog().listMerges(getDataflowId("limited")))
+                .anyMatch(merge ->
+                        merge.timeNanos() == getProgress("limited").entry().endNanos());
+
+        runFeed(5000);
+        execute("ALTER QUERY limited RESUME WITH ('max-state' = 'unlimited')");
+        runFeed(8000);
+
+        assertOutputEqualsReference();
+        assertThat(readResults("limited")).isEqualTo(readResults("totals"));
+    }
+
+    @Test
+    void keepsALiveQueryOutOfAPrimaryThatIsBehind() {
+        startCluster("off");
+        runFeed(3000);
+        delayOutput("totals", 200_000);
+        execute("CREATE QUERY fast WITH ('start' = 'earliest') AS " + TOTALS);
+        for (int second = 0; second < 190; second++) {
+            runFeed(100);
+            simulator.runFor(900);
+        }
+
+        assertThat(getDataflowId("fast")).isNotEqualTo(getDataflowId("totals"));
+
+        delayOutput("totals", 0);
+        runFeed(30_000);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void leavesNoHiddenQueryIfTheLeaderFailsDuringAPurge(int transactionCount) {
+        startCluster("off");
+        runFeed(3000);
+        execute("CREATE OR REPLACE QUERY totals AS " + TOTALS.replace("PARTITION BY name", ""));
+        assertThat(getCatalog().dataflows()).hasSize(2);
+        long version = getCatalog().version();
+
+        var _ = startPurge("totals");
+        assertThat(simulator.runUntil(() -> getCatalog().version() >= version + transactionCount, 5000))
+                .isTrue();
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(15_000);
+
+        assertThat(getCatalog().queries().isEmpty())
+                .isEqualTo(CatalogLookup.findQuery(getCatalog(), "totals").isEmpty());
+    }
+
+    @Test
+    void endsAStoredVersionThatHasNeitherAnEndNorASuccessor() {
+        startCluster("off");
+        runFeed(3000);
+        QueryEntry hidden = getProgress("totals").entry().retire();
+
+        simulator.awaitResult(cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(hidden)));
+        runFeed(5000);
+
+        assertThat(getCatalog().queries()).isEmpty();
+    }
+
+    @Test
+    void readsTheSavedStateThatWasWrittenLastWhateverItsGeneration() {
+        startCluster("off");
+        QueryEntry entry = getProgress("totals").entry();
+        LogWriter writer = simulator.awaitResult(client.openWriter("test"));
+        for (PositionLog.SavedPart part : List.of(createPart(5, 0, 2), createPart(5, 1, 2), createPart(1, 0, 1))) {
+            simulator.awaitResult(writer.commit(List.of(
+                    PositionLog.encodeProgress(Namespace.DEFAULT, entry.query().id(), part))));
+        }
+
+        SavedState saved = simulator.awaitResult(PositionLog.readSavedState(client, Namespace.DEFAULT, entry));
+
+        assertThat(saved.checkpoint().taskStates())
+                .containsExactly(List.of(createPart(1, 0, 1).file()));
+    }
+
+    private static PositionLog.SavedPart createPart(int generation, int task, int taskCount) {
+        var file = new Checkpoint.StateFile(generation + "." + task, task, new OffsetRange(0, 1), 1);
+        return new PositionLog.SavedPart(generation, task, taskCount, file, List.of());
+    }
+}
