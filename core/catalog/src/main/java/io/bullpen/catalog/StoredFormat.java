@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A release writes the latest version of each format and reads all earlier ones. See docs/upgrading.md.
  */
 public enum StoredFormat {
-    CATALOG(2),
-    POSITION(2),
-    CHECKPOINT(2),
-    ARCHIVE(2);
+    CATALOG(3),
+    POSITION(3),
+    CHECKPOINT(3),
+    ARCHIVE(3);
 
     private static final int FIRST_VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 256 << 10;

@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.ColumnSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeTest extends ClusterFixture {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final Json STORED_JSON = Json.forStoredData(
-            CatalogChange.class, DataflowChange.class, LogicalNode.class, Expression.class, PositionLog.Progress.class);
+            CatalogChange.class, DataflowChange.class, LogicalNode.class, ColumnSource.class, PathStep.class, Expression.class, PositionLog.Progress.class);
 
     UpgradeTest() {
         super(1L << 31);
@@ -54,7 +56,14 @@ class UpgradeTest extends ClusterFixture {
         "8f81eaf/partitioned, 3, true",
         "8f81eaf/plan-changes, 5, false",
         "8f81eaf/complete-merge, 3, false",
-        "8f81eaf/pending-merge, 2, true"
+        "8f81eaf/pending-merge, 2, true",
+        "9980c942/aggregates, 3, true",
+        "9980c942/sharing, 4, true",
+        "9980c942/input-rules, 2, false",
+        "9980c942/partitioned, 3, false",
+        "9980c942/plan-changes, 5, false",
+        "9980c942/complete-merge, 3, false",
+        "9980c942/pending-merge, 2, true"
     })
     void continuesWithTheOutputOfTheRelease(String name, int taskCount, boolean restartsAgain) throws IOException {
         ReleaseFixture fixture = restoreFixture(name);
@@ -86,7 +95,7 @@ class UpgradeTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8f81eaf/sharing", "8f81eaf/partitioned", "8f81eaf/plan-changes", "8f81eaf/complete-merge"})
+    @ValueSource(strings = {"8f81eaf/sharing", "8f81eaf/partitioned", "8f81eaf/plan-changes", "8f81eaf/complete-merge", "9980c942/sharing", "9980c942/partitioned", "9980c942/plan-changes", "9980c942/complete-merge"})
     void preservesEveryStoredField(String name) throws IOException {
         restoreFixture(name);
         for (byte[] value : readValues(Namespace.DEFAULT.getCatalogPartition(), StoredFormat.CATALOG)) {
