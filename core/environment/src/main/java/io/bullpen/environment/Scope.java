@@ -1,10 +1,14 @@
 package io.bullpen.environment;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -55,6 +59,19 @@ public final class Scope extends DelegatingScheduler implements AutoCloseable {
     public void repeatWithDelay(LongSupplier delayMillis, Supplier<CompletableFuture<?>> attempt) {
         Runnable repeat = () -> repeatWithDelay(delayMillis, attempt);
         schedule(delayMillis.getAsLong(), () -> whenDone(attempt.get(), _ -> repeat.run(), _ -> repeat.run()));
+    }
+
+    /** Starts {@code attempt} periodically for each of {@code keys} whose last attempt has ended, so no key waits for another. */
+    public <K> void repeatForEach(
+            LongSupplier periodMillis, Supplier<Collection<K>> keys, Function<K, CompletableFuture<?>> attempt) {
+        Map<K, CompletableFuture<?>> attemptsByKey = new HashMap<>();
+        repeatWithDelay(periodMillis, () -> {
+            attemptsByKey.values().removeIf(CompletableFuture::isDone);
+            for (K key : keys.get()) {
+                var _ = attemptsByKey.computeIfAbsent(key, attempt);
+            }
+            return CompletableFuture.allOf();
+        });
     }
 
     /** Passes the result of {@code future} to {@code action} in this scope, or fails the scope. */

@@ -11,6 +11,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -43,6 +44,8 @@ public final class SimulatedLog {
     private long nextId;
     private long suspendedUntilMillis;
     private long outOfSyncUntilMillis;
+    private int leaderId;
+    private final Map<String, Long> lookupsSuspendedUntilMillis = new HashMap<>();
 
     private record Topic(String id, List<SimulatedPartition> partitions, boolean compacted) {}
 
@@ -137,6 +140,20 @@ public final class SimulatedLog {
     /** Delays all requests of clients for a time, as their retries do while a broker restarts. */
     public void suspendRequests(long durationMillis) {
         suspendedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Delays the descriptions and offsets of one topic for a time, as if it were on another cluster that is down. */
+    public void suspendLookups(String topic, long durationMillis) {
+        lookupsSuspendedUntilMillis.put(topic, simulator.getElapsedMillis() + durationMillis);
+    }
+
+    long getLookupDelayMillis(String topic) {
+        return lookupsSuspendedUntilMillis.getOrDefault(topic, 0L) - simulator.getElapsedMillis();
+    }
+
+    /** Describes all partitions as led by another broker. Requests still succeed. */
+    public void moveLeaders() {
+        leaderId++;
     }
 
     /** Describes all topics as lacking in-sync replicas for a time. Requests still succeed. */
@@ -275,7 +292,8 @@ public final class SimulatedLog {
                         topic.compacted(),
                         retentionMillisByTopic.getOrDefault(name, -1L),
                         missingSafeguards,
-                        simulator.getElapsedMillis() >= outOfSyncUntilMillis));
+                        simulator.getElapsedMillis() >= outOfSyncUntilMillis,
+                        Collections.nCopies(topic.partitions().size(), leaderId)));
     }
 
     List<SimulatedPartition> getPartitions(String name) {

@@ -48,7 +48,7 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<Optional<TopicDescription>> describeTopic(String topic) {
-        return sendRequest(() -> log.describeTopic(topic));
+        return sendLookup(topic, () -> log.describeTopic(topic));
     }
 
     @Override
@@ -68,9 +68,11 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
-        return sendRequest(() -> log.getPartitions(topic).stream()
-                .map(SimulatedPartition::getOffsets)
-                .toList());
+        return sendLookup(
+                topic,
+                () -> log.getPartitions(topic).stream()
+                        .map(SimulatedPartition::getOffsets)
+                        .toList());
     }
 
     @Override
@@ -129,6 +131,13 @@ final class SimulatedLogClient implements LogService {
 
     private CompletableFuture<Void> awaitThrottle(long delayMillis) {
         return delayMillis > 0 ? process.awaitDelay(delayMillis) : CompletableFuture.allOf();
+    }
+
+    private <T> CompletableFuture<T> sendLookup(String topic, Supplier<T> request) {
+        long delayMillis = log.getLookupDelayMillis(topic);
+        return delayMillis > 0
+                ? process.awaitDelay(delayMillis).thenCompose(_ -> sendRequest(request))
+                : sendRequest(request);
     }
 
     private CompletableFuture<Void> sendCommand(Runnable command) {

@@ -4,6 +4,7 @@ import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MissingPartitionException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,7 +54,11 @@ public record TopicClient(BrokerSession session, String topic) {
                     Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1")),
                     new TopicDurability(replicaCount, settings)
                             .listMissingSafeguards(response.brokers().size()),
-                    inSync));
+                    inSync,
+                    metadata.partitions().stream()
+                            .sorted(Comparator.comparingInt(partition -> partition.partitionIndex()))
+                            .map(partition -> partition.leaderId())
+                            .toList()));
         });
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
  * @param retentionMillis the age at which the broker may delete a record, or -1 for no limit
  * @param missingSafeguards the settings, as {@code name=value}, without which a failure can lose acknowledged records
  * @param inSync true if every partition has the in-sync replicas that it needs to accept records
+ * @param leaderIds the broker that leads each partition, or -1 if none does
  */
 public record TopicDescription(
         String id,
@@ -19,4 +20,5 @@ public record TopicDescription(
         boolean compacted,
         long retentionMillis,
         List<String> missingSafeguards,
-        boolean inSync) {}
+        boolean inSync,
+        List<Integer> leaderIds) {}

@@ -9,7 +9,11 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -19,15 +23,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records the leader's transactions, one at a time. An update waits for its hold and for its changes, and only then is
  * appended. A generation change interrupts both waits, after which the update begins again, so it delays no recovery.
+ * An update whose changes are slow, usually because its source does not answer, likewise gives way to those that are not.
  */
 final class UpdateQueue {
     private static final int UPDATE_TIMEOUT_MILLIS = 60_000;
+    private static final int SLOW_CHANGES_MILLIS = 1000;
 
     private final Scope term;
     private final CatalogWriter writer;
     private final Function<Catalog, List<CatalogChange>> generationChanges;
     private final BiFunction<Catalog, ClusterControl.Hold, HoldProtocol> holdFactory;
     private final List<Request> requests = new ArrayList<>();
+    private final Set<Request> slowRequests = new HashSet<>();
     private @Nullable Attempt attempt;
     private boolean appending;
 
@@ -38,7 +45,7 @@ final class UpdateQueue {
             CompletableFuture<Catalog> result) {}
 
     /** Closing {@code scope} discards the replies and the changes that are still to come. */
-    private record Attempt(Scope scope, HoldProtocol hold) {}
+    private record Attempt(Request request, Scope scope, HoldProtocol hold) {}
 
     UpdateQueue(
             Scope term,
@@ -72,11 +79,21 @@ final class UpdateQueue {
         if (!due.isEmpty()) {
             appendChanges(due, _ -> {});
         } else if (attempt == null) {
-            requests.stream()
-                    .filter(request -> HoldProtocol.canHold(catalog, request.hold()))
-                    .findFirst()
-                    .ifPresent(request -> startAttempt(catalog, request));
+            findNext(catalog).ifPresent(request -> startAttempt(catalog, request));
+        } else if (slowRequests.contains(attempt.request())
+                && findNext(catalog)
+                        .filter(next -> !slowRequests.contains(next))
+                        .isPresent()) {
+            attempt.scope().close();
+            releaseHold(attempt.request());
         }
+    }
+
+    private Optional<Request> findNext(Catalog catalog) {
+        slowRequests.retainAll(requests);
+        return requests.stream()
+                .filter(request -> HoldProtocol.canHold(catalog, request.hold()))
+                .min(Comparator.comparing(slowRequests::contains));
     }
 
     private void startAttempt(Catalog catalog, Request request) {
@@ -86,9 +103,15 @@ final class UpdateQueue {
             releaseHold(request);
         });
         HoldProtocol hold = holdFactory.apply(catalog, request.hold());
-        attempt = new Attempt(scope, hold);
+        attempt = new Attempt(request, scope, hold);
         scope.whenDone(hold.requestHold(scope), cutNanos -> {
-            if (cutNanos.isPresent()) {
+            if (slowRequests.contains(request) && term.getElapsedMillis() >= request.deadlineMillis()) {
+                scope.fail(new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "Kafka did not answer within %d s, so nothing was changed"
+                                .formatted(UPDATE_TIMEOUT_MILLIS / 1000)));
+            } else if (cutNanos.isPresent()) {
+                scope.schedule(SLOW_CHANGES_MILLIS, () -> slowRequests.add(request));
                 scope.whenDone(request.update().computeChanges(catalog, cutNanos.getAsLong()), changes -> {
                     requests.remove(request);
                     appendChanges(changes, request.result()::complete);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
@@ -35,6 +36,7 @@ public final class IdleMonitor {
     /** A stream has at most one listing and one update in progress, and waits for no other stream. */
     private final class StreamState {
         final IdlePartitions partitions = new IdlePartitions(term);
+        final OutageTracker outages = new OutageTracker(term);
         CompletableFuture<?> listing = CompletableFuture.allOf();
         CompletableFuture<?> update = CompletableFuture.allOf();
         long nextUpdateMillis = Long.MIN_VALUE;
@@ -54,16 +56,27 @@ public final class IdleMonitor {
     }
 
     public void start() {
+        // A new leader cannot know whether an outage has just ended.
+        for (StreamEntry stream : listMonitoredStreams()) {
+            getState(stream).outages.onOutageEnd(0);
+        }
         term.schedulePeriodically(POLL_MILLIS, () -> {
-            List<StreamEntry> streams = control.getCatalog().streams().values().stream()
-                    .filter(stream -> stream.timing().idleTimeoutNanos() != null)
-                    .toList();
+            List<StreamEntry> streams = listMonitoredStreams();
             statesByTable
                     .keySet()
                     .retainAll(streams.stream().map(StreamEntry::table).toList());
-            streams.forEach(stream ->
-                    pollStream(stream, statesByTable.computeIfAbsent(stream.table(), _ -> new StreamState())));
+            streams.forEach(stream -> pollStream(stream, getState(stream)));
         });
+    }
+
+    private List<StreamEntry> listMonitoredStreams() {
+        return control.getCatalog().streams().values().stream()
+                .filter(stream -> stream.timing().idleTimeoutNanos() != null)
+                .toList();
+    }
+
+    private StreamState getState(StreamEntry stream) {
+        return statesByTable.computeIfAbsent(stream.table(), _ -> new StreamState());
     }
 
     private void pollStream(StreamEntry stream, StreamState state) {
@@ -71,21 +84,22 @@ public final class IdleMonitor {
             state.listingMillis = term.getElapsedMillis();
             String topic = stream.table().topic();
             // Without enough in-sync replicas, Kafka lists offsets but refuses the producers' records.
-            CompletableFuture<Boolean> inSync = log.describeTopic(topic)
-                    .thenApply(found -> found.filter(TopicDescription::inSync).isPresent());
+            CompletableFuture<Optional<TopicDescription>> inSync =
+                    log.describeTopic(topic).thenApply(found -> found.filter(TopicDescription::inSync));
             CompletableFuture<List<OffsetRange>> listing =
                     log.listOffsets(topic).thenCombine(inSync, (offsets, _) -> offsets);
             state.listing = listing;
             term.whenDone(
                     listing,
                     offsets -> {
-                        if (!inSync.join()) {
+                        inSync.join().ifPresent(found -> state.outages.onAnswer(found.leaderIds()));
+                        if (inSync.join().isEmpty() || state.outages.isRecovering()) {
                             state.partitions.restartTimeouts();
                         } else if (state.update.isDone()) {
                             state.update = checkStream(stream, state, offsets);
                         }
                     },
-                    _ -> state.partitions.restartTimeouts());
+                    _ -> state.outages.onOutageEnd(0));
         }
     }
 

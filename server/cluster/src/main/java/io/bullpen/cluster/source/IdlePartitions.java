@@ -26,9 +26,6 @@ final class IdlePartitions {
 
     private static final int MAX_INTERVAL_MILLIS = 60_000;
 
-    /** The log's client retries for many seconds before it fails, so a short outage shows only as a delayed answer. */
-    private static final int MAX_OBSERVATION_GAP_MILLIS = IdleMonitor.POLL_MILLIS * 7 / 4;
-
     private final Scheduler clock;
     private final Map<Integer, End> endsByPartition = new HashMap<>();
     private long lastObservationMillis;
@@ -40,7 +37,7 @@ final class IdlePartitions {
         this.clock = clock;
     }
 
-    /** After an outage, producers get a whole timeout to reconnect and to send what they have buffered. */
+    /** After an outage, producers get a whole timeout to send what they have buffered. */
     void restartTimeouts() {
         endsByPartition.clear();
     }
@@ -53,7 +50,7 @@ final class IdlePartitions {
         if (reached.size() != offsets.size()) {
             return List.of();
         }
-        if (nowMillis - lastObservationMillis > MAX_OBSERVATION_GAP_MILLIS) {
+        if (nowMillis - lastObservationMillis > OutageTracker.MAX_ANSWER_GAP_MILLIS) {
             restartTimeouts();
         }
         lastObservationMillis = nowMillis;

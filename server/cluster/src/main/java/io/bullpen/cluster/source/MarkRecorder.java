@@ -22,13 +22,12 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
     private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
     public void start() {
-        term.repeatWithDelay(() -> log.getPollDelayMillis(POLL_MILLIS), () -> {
-            Catalog catalog = control.getCatalog();
-            return Futures.collectAll(catalog.dataflows().values().stream()
-                    .flatMap(dataflow ->
-                            catalog.listStreams(dataflow).stream().map(stream -> recordDueMark(stream, dataflow)))
-                    .toList());
-        });
+        term.repeatForEach(
+                () -> log.getPollDelayMillis(POLL_MILLIS),
+                () -> control.getCatalog().streams().keySet(),
+                table -> Futures.collectAll(control.getCatalog().listDataflows(table).stream()
+                        .map(dataflow -> recordDueMark(control.getCatalog().getStream(table), dataflow))
+                        .toList()));
     }
 
     private CompletableFuture<Catalog> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {

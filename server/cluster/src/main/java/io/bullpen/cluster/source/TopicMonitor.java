@@ -5,7 +5,6 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.PartitionAddition;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
@@ -24,11 +23,12 @@ public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 2000;
 
     public void start() {
-        term.repeatWithDelay(
+        term.repeatForEach(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
-                () -> Futures.collectAll(control.getCatalog().streams().values().stream()
-                        .map(this::checkStream)
-                        .toList()));
+                () -> control.getCatalog().streams().values().stream()
+                        .map(StreamEntry::table)
+                        .toList(),
+                table -> checkStream(control.getCatalog().getStream(table.name())));
     }
 
     private CompletableFuture<Catalog> checkStream(StreamEntry stream) {

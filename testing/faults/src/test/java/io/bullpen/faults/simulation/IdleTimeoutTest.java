@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A punctual producer buffers its records during an outage, and sends them a little after it. */
@@ -58,13 +59,59 @@ class IdleTimeoutTest extends ClusterFixture {
         assertThat(countRecords("bullpen.late.events")).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3500, 10000", "8000, 10000", "30000, 30000"})
+    void waitsForTheBackoffOfAStockProducer(int outageMillis, int backoffMillis) {
+        startCluster("4 s");
+        runFeed(5000);
+
+        log.suspendRequests(outageMillis);
+        resumeFeedAfter(outageMillis + backoffMillis);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
     @Test
-    void advancesOneTimeoutAfterAnOutage() {
+    void waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent() {
+        startCluster("4 s");
+        runFeed(5000);
+
+        log.moveLeaders();
+        resumeFeedAfter(61_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
+    void waitsForProducersAfterAnOutageThatNoLeaderSaw() {
+        startCluster("4 s");
+        runFeed(5000);
+
+        cluster.getProcess("coordinator").kill();
+        log.suspendRequests(5000);
+        simulator.schedule(5000, () -> cluster.startCoordinator("coordinator"));
+        resumeFeedAfter(15_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
+    void advancesAfterOneTimeoutWithoutAnOutage() {
+        startCluster("4 s");
+        runFeed(5000);
+
+        simulator.runFor(9000);
+
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(100);
+    }
+
+    @Test
+    void advancesOneTimeoutAfterProducersHaveHadTimeToReconnect() {
         startCluster("4 s");
         runFeed(5000);
 
         log.suspendRequests(8000);
-        simulator.runFor(8000 + 9000);
+        simulator.runFor(8000 + 21_000 + 9000);
 
         assertThat(countRecords("bullpen.results.totals")).isEqualTo(100);
     }

@@ -1,7 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.plan.table.PathStep;
-import io.bullpen.plan.table.ColumnSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +20,8 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.table.ColumnSource;
+import io.bullpen.plan.table.PathStep;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +38,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeTest extends ClusterFixture {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final Json STORED_JSON = Json.forStoredData(
-            CatalogChange.class, DataflowChange.class, LogicalNode.class, ColumnSource.class, PathStep.class, Expression.class, PositionLog.Progress.class);
+            CatalogChange.class,
+            DataflowChange.class,
+            LogicalNode.class,
+            ColumnSource.class,
+            PathStep.class,
+            Expression.class,
+            PositionLog.Progress.class);
 
     UpgradeTest() {
         super(1L << 31);
@@ -95,7 +101,17 @@ class UpgradeTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8f81eaf/sharing", "8f81eaf/partitioned", "8f81eaf/plan-changes", "8f81eaf/complete-merge", "9980c942/sharing", "9980c942/partitioned", "9980c942/plan-changes", "9980c942/complete-merge"})
+    @ValueSource(
+            strings = {
+                "8f81eaf/sharing",
+                "8f81eaf/partitioned",
+                "8f81eaf/plan-changes",
+                "8f81eaf/complete-merge",
+                "9980c942/sharing",
+                "9980c942/partitioned",
+                "9980c942/plan-changes",
+                "9980c942/complete-merge"
+            })
     void preservesEveryStoredField(String name) throws IOException {
         restoreFixture(name);
         for (byte[] value : readValues(Namespace.DEFAULT.getCatalogPartition(), StoredFormat.CATALOG)) {
