@@ -8,7 +8,6 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
-import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchDecompressor;
 import io.bullpen.kafka.batch.CommittedBatches;
@@ -21,7 +20,6 @@ import io.bullpen.kafka.client.MissingPartitionException;
 import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.client.PartitionLeader;
 import io.bullpen.kafka.client.ReceiveArena;
-import io.bullpen.kafka.topic.TopicClient;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -128,10 +126,13 @@ final class KafkaLogReader implements LogReader {
                 .collect(Collectors.groupingBy(fetch -> replicas.findFollower(fetch.partition())
                         .orElse(findLeader(fetch).broker())));
         int waitMillis = Math.min(maxWaitMillis, fetchesByBroker.size() == 1 ? MAX_WAIT_MILLIS : sharedWaitMillis);
+        IsolationLevel isolation = fetches.stream().allMatch(PartitionFetch::includesUncommitted)
+                ? IsolationLevel.READ_UNCOMMITTED
+                : IsolationLevel.READ_COMMITTED;
         Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
         fetchesByBroker.forEach((broker, group) -> {
             FetchRequestData request = new FetchRequestData()
-                    .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+                    .setIsolationLevel(isolation.id())
                     .setRackId(rack)
                     .setMinBytes(1)
                     .setMaxBytes(FetchLimits.computeResponseBytes(group))
@@ -215,37 +216,22 @@ final class KafkaLogReader implements LogReader {
         PartitionData response = Objects.requireNonNull(responses.get(id), "the fetch response omits a partition");
         checkResponse(fetch, response);
         CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
-        if (committed.hasGap() && fetch.requiresAllRecords()) {
-            checkNotCompacted(fetch);
-        }
+        FetchedRecords fetched = new FetchedRecords(
+                new BatchCursor(committed.batches(), fetch.offset(), decompressor),
+                committed.nextOffset(),
+                Math.max(response.highWatermark(), fetch.offset()),
+                committed.lastLeaderEpoch(),
+                committed.headers());
+        fetch.checkComplete(fetched);
         if (committed.nextOffset() > fetch.offset()) {
             limits.onRecords(fetch, committed.batches().size());
             brokersWithRecords.add(findLeader(fetch).broker());
             positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
-        } else if (response.lastStableOffset() > fetch.offset()) {
+        } else if ((fetch.includesUncommitted() ? response.highWatermark() : response.lastStableOffset())
+                > fetch.offset()) {
             limits.onOmission(fetch);
         }
-        return new FetchedRecords(
-                new BatchCursor(committed.batches(), fetch.offset(), decompressor),
-                committed.nextOffset(),
-                Math.max(response.highWatermark(), fetch.offset()),
-                committed.lastLeaderEpoch());
-    }
-
-    /** The gaps in a topic that is no longer compacted are the same for every reader. */
-    private void checkNotCompacted(PartitionFetch fetch) {
-        String topic = fetch.partition().topic();
-        if (new TopicClient(session, topic)
-                .describeTopic()
-                .filter(TopicDescription::compacted)
-                .isPresent()) {
-            throw new LogException(
-                    Reason.DATA_MISSING,
-                    topic,
-                    "compaction has removed records at or after " + fetch.describeOffset()
-                            + "; set cleanup.policy=delete on the topic",
-                    null);
-        }
+        return fetched;
     }
 
     private void checkResponse(PartitionFetch fetch, PartitionData response) {

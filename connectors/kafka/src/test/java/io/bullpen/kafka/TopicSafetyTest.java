@@ -102,6 +102,17 @@ class TopicSafetyTest {
                     Reason.DATA_MISSING,
                     "compaction",
                     "cleanup.policy=delete");
+
+            cluster.log
+                    .configureTopics("compacted"::equals, Map.of("cleanup.policy", "delete"))
+                    .join();
+            while (describeTopic("compacted").compacted()) {
+                Thread.sleep(10);
+            }
+            assertFails(
+                    reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1000, ReadPosition.UNKNOWN_EPOCH)), 0),
+                    Reason.DATA_MISSING,
+                    "compaction");
         }
     }
 

@@ -33,6 +33,7 @@ public final class SimulatedLog {
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<String, Producer> producers = new HashMap<>();
     private final Map<String, Long> retentionMillisByTopic = new HashMap<>();
+    private final Map<String, Long> retentionBytesByTopic = new HashMap<>();
     private final Set<String> createTimeTopics = new HashSet<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
     private List<String> missingSafeguards = List.of();
@@ -199,6 +200,27 @@ public final class SimulatedLog {
         simulator.schedule(RETENTION_CHECK_MILLIS, () -> setRetention(topic, retentionMillis));
     }
 
+    /**
+     * From now on, applies {@code retention.ms} to the timestamps of {@code topic}, and {@code retention.bytes} unless it is
+     * -1. As in Kafka, an open transaction protects no record.
+     */
+    public void enforceRetention(String topic, long retentionMillis, long retentionBytes) {
+        declareRetention(topic, retentionMillis);
+        retentionBytesByTopic.put(topic, retentionBytes);
+        for (SimulatedPartition partition : getPartitions(topic)) {
+            partition.deleteRecords(partition.findOffset(simulator.getEpochMillis() - retentionMillis));
+            if (retentionBytes >= 0) {
+                partition.limitSize(retentionBytes);
+            }
+        }
+        simulator.schedule(RETENTION_CHECK_MILLIS, () -> enforceRetention(topic, retentionMillis, retentionBytes));
+    }
+
+    /** Removes the record at {@code offset} as compaction does, and leaves the description of the topic unchanged. */
+    public void compactRecord(LogPartition partition, int offset) {
+        getPartition(partition).compactRecord(offset);
+    }
+
     /** Removes all records of {@code topic} that precede its open transactions, as retention eventually does. */
     public void expireRecords(String topic) {
         getPartitions(topic).forEach(partition -> partition.deleteRecords(partition.getLastStableOffset()));
@@ -254,7 +276,7 @@ public final class SimulatedLog {
 
     /** Returns all committed records from {@code offset}. It takes no simulated time. */
     public FetchedRecords readCommitted(LogPartition partition, long offset) {
-        return getPartition(partition).readRecords(offset, Integer.MAX_VALUE);
+        return getPartition(partition).readRecords(offset, Integer.MAX_VALUE, /* includesUncommitted= */ false);
     }
 
     boolean hasQuota() {
@@ -291,6 +313,7 @@ public final class SimulatedLog {
                         !createTimeTopics.contains(name),
                         topic.compacted(),
                         retentionMillisByTopic.getOrDefault(name, -1L),
+                        retentionBytesByTopic.getOrDefault(name, -1L),
                         missingSafeguards,
                         simulator.getElapsedMillis() >= outOfSyncUntilMillis,
                         Collections.nCopies(topic.partitions().size(), leaderId)));

@@ -234,7 +234,8 @@ final class SimulatedLogClient implements LogService {
 
         private boolean canAnswer(PartitionFetch request) {
             return !exists(request)
-                    || request.offset() < log.getPartition(request.partition()).getLastStableOffset();
+                    || request.offset()
+                            < log.getPartition(request.partition()).getReadableEnd(request.includesUncommitted());
         }
 
         private boolean exists(PartitionFetch request) {
@@ -257,8 +258,12 @@ final class SimulatedLogClient implements LogService {
             }
             int maxRecords = 1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64);
             SimulatedPartition partition = log.getPartition(request.partition());
-            return partition.readRecords(
-                    request.offset(), Math.min(maxRecords, partition.countEpochOffsets(request.offset())));
+            FetchedRecords fetched = partition.readRecords(
+                    request.offset(),
+                    Math.min(maxRecords, partition.countEpochOffsets(request.offset())),
+                    request.includesUncommitted());
+            request.checkComplete(fetched);
+            return fetched;
         }
     }
 

@@ -7,8 +7,8 @@ import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.environment.log.StoredBatch;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
 final class SimulatedPartition {
+    private static final long NO_PRODUCER_ID = -1;
+    private static final int BATCH_HEADER_BYTES = 61;
+
     /** The entry at each offset; null for a transaction marker or an aborted record. */
     private List<@Nullable Entry> entries = new ArrayList<>();
+
+    /** The header of each offset's batch; null after compaction has removed it. */
+    private final List<@Nullable StoredBatch> batches = new ArrayList<>();
 
     /** The first offset of each leader epoch, by epoch. */
     private final List<Long> epochStartOffsets = new ArrayList<>(List.of(0L));
@@ -38,7 +44,9 @@ final class SimulatedPartition {
 
     static SimulatedPartition withOffsets(OffsetRange offsets) {
         SimulatedPartition partition = new SimulatedPartition();
-        partition.entries.addAll(Collections.nCopies((int) offsets.end(), null));
+        while (partition.entries.size() < offsets.end()) {
+            partition.appendBatch(null, StoredBatch.Kind.NON_TRANSACTIONAL, NO_PRODUCER_ID);
+        }
         partition.deleteRecords(offsets.start());
         return partition;
     }
@@ -52,7 +60,7 @@ final class SimulatedPartition {
     }
 
     void appendEntry(Entry entry) {
-        entries.add(entry);
+        appendBatch(entry, StoredBatch.Kind.NON_TRANSACTIONAL, NO_PRODUCER_ID);
     }
 
     void appendRecords(long transactionId, long timestampMillis, ByteSlice records) {
@@ -62,8 +70,10 @@ final class SimulatedPartition {
             offsetsByOpenTransaction
                     .computeIfAbsent(transactionId, _ -> new ArrayList<>())
                     .add(entries.size());
-            entries.add(
-                    new Entry(timestampMillis, /* logAppendTime= */ true, readField(body), readField(body), Map.of()));
+            appendBatch(
+                    new Entry(timestampMillis, /* logAppendTime= */ true, readField(body), readField(body), Map.of()),
+                    StoredBatch.Kind.TRANSACTIONAL,
+                    transactionId);
         }
     }
 
@@ -72,7 +82,22 @@ final class SimulatedPartition {
         if (offsets != null && !committed) {
             offsets.forEach(offset -> entries.set(offset, null));
         }
-        entries.add(null);
+        appendBatch(null, committed ? StoredBatch.Kind.COMMIT_MARKER : StoredBatch.Kind.ABORT_MARKER, transactionId);
+    }
+
+    void compactRecord(int offset) {
+        entries.set(offset, null);
+        batches.set(offset, null);
+    }
+
+    /** Removes the records whose successors have at least {@code retentionBytes}. */
+    void limitSize(long retentionBytes) {
+        int offset = entries.size();
+        for (long byteCount = 0; offset > startOffset && byteCount < retentionBytes; ) {
+            StoredBatch batch = batches.get(--offset);
+            byteCount += batch == null ? 0 : batch.byteCount();
+        }
+        deleteRecords(offset);
     }
 
     void deleteRecords(long offset) {
@@ -82,6 +107,7 @@ final class SimulatedPartition {
     void truncateRecords(long offset) {
         // Responses that are in flight keep the old list.
         entries = new ArrayList<>(entries.subList(0, (int) offset));
+        batches.subList((int) offset, batches.size()).clear();
         startEpoch();
     }
 
@@ -123,13 +149,32 @@ final class SimulatedPartition {
                 .orElse(entries.size());
     }
 
-    FetchedRecords readRecords(long offset, int maxRecords) {
-        int nextOffset = (int) Math.max(offset, Math.min(offset + maxRecords, getLastStableOffset()));
+    int getReadableEnd(boolean includesUncommitted) {
+        return includesUncommitted ? entries.size() : getLastStableOffset();
+    }
+
+    FetchedRecords readRecords(long offset, int maxRecords, boolean includesUncommitted) {
+        int nextOffset = (int) Math.max(offset, Math.min(offset + maxRecords, getReadableEnd(includesUncommitted)));
         return new FetchedRecords(
                 new Cursor(entries, (int) offset, nextOffset),
                 nextOffset,
                 entries.size(),
-                findLastLeaderEpoch(nextOffset));
+                findLastLeaderEpoch(nextOffset),
+                IntStream.range((int) offset, nextOffset)
+                        .mapToObj(batches::get)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    private void appendBatch(@Nullable Entry entry, StoredBatch.Kind kind, long producerId) {
+        ByteSlice value = entry == null ? null : entry.value();
+        batches.add(new StoredBatch(
+                new OffsetRange(entries.size(), entries.size() + 1L),
+                1,
+                BATCH_HEADER_BYTES + (value == null ? 0 : value.length()),
+                kind,
+                producerId));
+        entries.add(entry);
     }
 
     private static @Nullable ByteSlice readField(ByteReader body) {

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.environment.log.StoredBatch;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Tracks, in offset order, which producers are between the start of an aborted transaction and its marker. */
@@ -21,18 +21,13 @@ final class AbortFilter {
     }
 
     /** Returns true if {@code batch}, the next of its partition, holds committed data. */
-    boolean acceptBatch(RecordBatch batch) {
+    boolean acceptBatch(RecordBatch batch, StoredBatch.Kind kind) {
         while (!transactions.isEmpty() && transactions.element().firstOffset() <= batch.lastOffset()) {
             abortedProducerIds.add(transactions.remove().producerId());
         }
         boolean aborted = batch.isTransactional() && abortedProducerIds.contains(batch.producerId());
-        if (aborted && batch.isControlBatch()) {
-            // Compaction can leave a control batch without its record.
-            for (var marker : batch) {
-                if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
-                    abortedProducerIds.remove(batch.producerId());
-                }
-            }
+        if (kind == StoredBatch.Kind.ABORT_MARKER) {
+            abortedProducerIds.remove(batch.producerId());
         }
         return !aborted && !batch.isControlBatch();
     }

@@ -1,6 +1,8 @@
 package io.bullpen.kafka.batch;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Objects;
 import org.apache.kafka.common.errors.UnsupportedForMessageFormatException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -19,10 +22,11 @@ import org.apache.kafka.common.requests.FetchResponse;
  *
  * @param nextOffset the offset after the last complete batch of any kind
  * @param lastLeaderEpoch the leader epoch of that batch, or -1 if there is none
- * @param hasGap true if an offset has no record, which only compaction causes
+ * @param headers those of the batches of any kind
  */
-public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int lastLeaderEpoch, boolean hasGap) {
-    /** Verifies and filters the response to a {@code read_committed} fetch from {@code fetchOffset}. */
+public record CommittedBatches(
+        List<IncomingBatch> batches, long nextOffset, int lastLeaderEpoch, List<StoredBatch> headers) {
+    /** Verifies and filters the response to a fetch from {@code fetchOffset}. With {@code read_uncommitted}, it names no aborted transactions. */
     public static CommittedBatches parseResponse(PartitionData response, long fetchOffset) {
         MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(response);
         ByteBuffer buffer = records.buffer();
@@ -30,7 +34,7 @@ public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int
                 Objects.<List<AbortedTransaction>>requireNonNullElse(response.abortedTransactions(), List.of()));
         List<IncomingBatch> batches = new ArrayList<>();
         long nextOffset = fetchOffset;
-        boolean hasGap = false;
+        List<StoredBatch> headers = new ArrayList<>();
         int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
         int batchEnd = buffer.arrayOffset() + buffer.position();
         for (RecordBatch batch : records.batches()) {
@@ -44,15 +48,35 @@ public record CommittedBatches(List<IncomingBatch> batches, long nextOffset, int
             header.ensureValid();
             int payloadStart = batchEnd + DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
             batchEnd += header.sizeInBytes();
-            if (abortFilter.acceptBatch(header)) {
+            StoredBatch.Kind kind = readKind(header);
+            if (abortFilter.acceptBatch(header, kind)) {
                 batches.add(new IncomingBatch(
                         header, new ByteSlice(buffer.array(), payloadStart, batchEnd - payloadStart)));
             }
-            hasGap |= header.baseOffset() > nextOffset
-                    || header.baseOffset() + header.countOrNull() < header.nextOffset();
+            headers.add(new StoredBatch(
+                    new OffsetRange(header.baseOffset(), header.nextOffset()),
+                    header.countOrNull(),
+                    header.sizeInBytes(),
+                    kind,
+                    header.producerId()));
             nextOffset = header.nextOffset();
             lastLeaderEpoch = header.partitionLeaderEpoch();
         }
-        return new CommittedBatches(batches, nextOffset, lastLeaderEpoch, hasGap);
+        return new CommittedBatches(batches, nextOffset, lastLeaderEpoch, headers);
+    }
+
+    private static StoredBatch.Kind readKind(RecordBatch batch) {
+        if (!batch.isControlBatch()) {
+            return batch.isTransactional() ? StoredBatch.Kind.TRANSACTIONAL : StoredBatch.Kind.NON_TRANSACTIONAL;
+        }
+        // Compaction can leave a control batch without its record.
+        var markers = batch.iterator();
+        return switch (markers.hasNext()
+                ? ControlRecordType.parse(markers.next().key())
+                : ControlRecordType.UNKNOWN) {
+            case COMMIT -> StoredBatch.Kind.COMMIT_MARKER;
+            case ABORT -> StoredBatch.Kind.ABORT_MARKER;
+            default -> StoredBatch.Kind.NON_TRANSACTIONAL;
+        };
     }
 }

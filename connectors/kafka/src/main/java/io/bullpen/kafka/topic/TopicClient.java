@@ -52,6 +52,7 @@ public record TopicClient(BrokerSession session, String topic) {
                     settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
                             .contains(TopicConfig.CLEANUP_POLICY_COMPACT),
                     Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1")),
+                    Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")),
                     new TopicDurability(replicaCount, settings)
                             .listMissingSafeguards(response.brokers().size()),
                     inSync,

@@ -7,7 +7,8 @@ import java.util.concurrent.CompletableFuture;
 public interface LogReader extends AutoCloseable {
     /**
      * Returns one result per request, in order, after waiting up to {@code maxWaitMillis} for a record. The cursors
-     * are read one after another by one thread, and are valid until the next fetch.
+     * are read one after another by one thread, and are valid until the next fetch. All {@code requests} must agree in
+     * {@link PartitionFetch#includesUncommitted}.
      */
     CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis);
 

@@ -181,7 +181,8 @@ public final class RoutingLogService implements LogService {
                             request.offset(),
                             request.maxBytes(),
                             request.lastLeaderEpoch(),
-                            request.requiresAllRecords()))
+                            request.requiresAllRecords(),
+                            request.includesUncommitted()))
                     .toList();
         }
     }

@@ -10,6 +10,7 @@ import io.bullpen.environment.log.RecordCursor;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +25,19 @@ import org.jspecify.annotations.Nullable;
  * @param offsets includes transaction markers and aborted records, so a block can be empty
  */
 record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
-    /** Consumes the records of {@code fetched}, which was requested from {@code startOffset}. */
-    static ByteSlice encodeBlock(long startOffset, FetchedRecords fetched) {
+    /**
+     * Consumes the records of {@code fetched}, which was requested from {@code startOffset}. The block ends after about
+     * {@code maxBytes}, because the size of a fetch limits only compressed bytes.
+     */
+    static ArchiveBlock copyRecords(long startOffset, FetchedRecords fetched, int maxBytes) {
         ByteWriter block = new ByteWriter();
-        block.writeVarint(startOffset);
-        block.writeVarint(fetched.nextOffset());
-        block.writeVarint(fetched.lastLeaderEpoch());
+        long endOffset = fetched.nextOffset();
         RecordCursor record = fetched.records();
         while (record.advance()) {
+            if (block.getLength() >= maxBytes) {
+                endOffset = record.getOffset();
+                break;
+            }
             block.writeVarint(record.getOffset() - startOffset);
             block.writeVarint(record.getTimestampMillis());
             block.writeByte(record.hasLogAppendTime() ? 1 : 0);
@@ -44,6 +50,15 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                 block.writeSlice(value);
             });
         }
+        return new ArchiveBlock(new OffsetRange(startOffset, endOffset), fetched.lastLeaderEpoch(), block.toSlice());
+    }
+
+    ByteSlice encodeBlock() {
+        ByteWriter block = new ByteWriter();
+        block.writeVarint(offsets.start());
+        block.writeVarint(offsets.end());
+        block.writeVarint(leaderEpoch);
+        block.writeBytes(records.array(), records.offset(), records.length());
         return block.toSlice();
     }
 
@@ -59,15 +74,15 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                 block.readBytes(block.getRemaining()));
     }
 
-    /** Returns the records at or above {@code firstOffset}. */
-    RecordCursor openCursor(long firstOffset) {
-        return new Cursor(new ByteReader(records), offsets.start(), firstOffset);
+    /** Returns the records whose offsets {@code filter} accepts. */
+    RecordCursor openCursor(LongPredicate filter) {
+        return new Cursor(new ByteReader(records), offsets.start(), filter);
     }
 
     private static final class Cursor implements RecordCursor {
         private final ByteReader source;
         private final long baseOffset;
-        private final long firstOffset;
+        private final LongPredicate filter;
         private long offset;
         private long timestampMillis;
         private boolean logAppendTime;
@@ -75,10 +90,10 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private @Nullable ByteSlice value;
         private SortedMap<String, ByteSlice> headers = new TreeMap<>();
 
-        Cursor(ByteReader source, long baseOffset, long firstOffset) {
+        Cursor(ByteReader source, long baseOffset, LongPredicate filter) {
             this.source = source;
             this.baseOffset = baseOffset;
-            this.firstOffset = firstOffset;
+            this.filter = filter;
         }
 
         @Override
@@ -93,7 +108,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                 for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
                     headers.put(source.readString(), source.readSlice());
                 }
-                if (offset >= firstOffset) {
+                if (filter.test(offset)) {
                     return true;
                 }
             }

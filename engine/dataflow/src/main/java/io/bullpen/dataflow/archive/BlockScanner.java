@@ -29,11 +29,17 @@ final class BlockScanner {
     private long nextOffset;
     private long lastSourceOffset;
 
-    /** {@code archiveOffsets} are those of each partition of {@code topic}. */
-    BlockScanner(LogReader reader, ArchiveTopic topic, List<OffsetRange> archiveOffsets, int sourcePartition) {
+    /** {@code archiveOffsets} are those of each partition of {@code topic}. Blocks below {@code firstBlockOffset} are skipped. */
+    BlockScanner(
+            LogReader reader,
+            ArchiveTopic topic,
+            List<OffsetRange> archiveOffsets,
+            int sourcePartition,
+            long firstBlockOffset) {
         this.reader = reader;
         partition = topic.getBlockPartition(sourcePartition);
-        storedOffsets = archiveOffsets.get(partition.index());
+        OffsetRange stored = archiveOffsets.get(partition.index());
+        storedOffsets = new OffsetRange(Math.max(stored.start(), firstBlockOffset), stored.end());
         key = Integer.toString(sourcePartition);
         nextOffset = storedOffsets.start();
     }

@@ -3,7 +3,7 @@
  * bytes of the originals, so a replay cannot tell them apart.
  *
  * <pre>
- *  source topic --> ArchiveWriter (leader, while records wait) --> archive topic
+ *  source topic --> ArchiveWriter (leader, before they expire) --> archive topic
  *       |                                                              | only offsets that retention has removed
  *       '------------------> FallbackReader (task) <-------------------'
  * </pre>

@@ -286,8 +286,10 @@ public final class SourceReader {
      */
     private void confirmPositions(Map<Integer, ReadPosition> inherited) {
         List<PartitionFetch> requests = partitions.stream()
-                .map(partition -> createFetch(
-                        partition, inherited.getOrDefault(partition.getIndex(), partition.getReadPosition()), 1))
+                .map(partition -> PartitionFetch.createProbe(
+                        new LogPartition(stream.table().topic(), partition.getIndex()),
+                        stream.topicId(),
+                        inherited.getOrDefault(partition.getIndex(), partition.getReadPosition())))
                 .toList();
         scope.whenDone(getReader().confirmPositions(requests), _ -> resumeFetching(), this::onFetchFailure);
     }

@@ -52,10 +52,7 @@ final class TruncationGuard {
         if (lastEpoch != ReadPosition.UNKNOWN_EPOCH
                 && !history.isLegacyRecord(partition, start.offset())
                 && committed.isAbove(Position.atTime(start.watermarkNanos()))) {
-            throw MissingData.createFailure(
-                    "source records",
-                    "%s was truncated at offset %d, and committed results depend on the removed records"
-                            .formatted(new LogPartition(topic, partition), start.offset()));
+            throw MissingData.createTruncationFailure(new LogPartition(topic, partition), start.offset());
         }
         return admitEpoch(partition, fetched.lastLeaderEpoch(), start.watermarkNanos());
     }

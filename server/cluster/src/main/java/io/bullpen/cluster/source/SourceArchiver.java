@@ -12,24 +12,43 @@ import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.ArchiveWriter;
+import io.bullpen.dataflow.archive.StreamCopier;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.QuotaBackoff;
-import java.util.HashMap;
+import io.bullpen.environment.log.ReadPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the source records that a dataflow is waiting to process to its archive, before retention removes them. */
+/** Copies the source records that a dataflow still needs to its archive, before retention removes them. */
 public final class SourceArchiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceArchiver.class);
     private static final int POLL_MILLIS = 1000;
-    private static final int RETENTION_REFRESH_MILLIS = 10_000;
+
+    /** Until the tasks report, a new leader knows only the checkpoint from which they started, which can be days old. */
+    private static final int REPORT_TIMEOUT_MILLIS = 3000;
+
+    /**
+     * Waiting records are copied before they are expiring only within these limits, which hold the end of a feed that has
+     * stopped. Copying the backlog of an overloaded cluster would slow it further.
+     */
+    private static final long MAX_EARLY_OFFSETS = 1_000_000;
+
+    private static final long MAX_EARLY_BYTES = 128 << 20;
 
     private final ClusterControl control;
     private final LogService log;
@@ -37,6 +56,13 @@ public final class SourceArchiver {
     private final Scope term;
     private final Executor copyThread;
     private final Map<Integer, DataflowArchive> archives = new TreeMap<>();
+    private final Map<SourceTopic, RetentionMonitor> monitors = new LinkedHashMap<>();
+
+    private record SourceTopic(String name, String id) {
+        SourceTopic(StreamEntry stream) {
+            this(stream.table().topic(), stream.topicId());
+        }
+    }
 
     public SourceArchiver(ClusterControl control, NodeEnvironment environment, Scope term, Executor copyThread) {
         this.control = control;
@@ -47,31 +73,44 @@ public final class SourceArchiver {
     }
 
     public void start() {
-        term.addCloseAction(() -> archives.values().forEach(DataflowArchive::closeWriter));
+        term.addCloseAction(() -> {
+            archives.values().forEach(DataflowArchive::close);
+            monitors.values().forEach(RetentionMonitor::close);
+        });
         term.schedulePeriodically(POLL_MILLIS, () -> {
-            for (int dataflowId : control.getCatalog().dataflows().keySet()) {
-                archives.computeIfAbsent(dataflowId, DataflowArchive::new);
+            Catalog catalog = control.getCatalog();
+            List<SourceTopic> unused = new ArrayList<>(monitors.keySet());
+            for (DataflowEntry dataflow : catalog.dataflows().values()) {
+                DataflowArchive archive = archives.computeIfAbsent(dataflow.getArchiveId(), DataflowArchive::new);
+                for (StreamEntry stream : catalog.listStreams(dataflow)) {
+                    archive.addInput(dataflow.getArchiveInput(stream.table().name()));
+                    getMonitor(stream).pollIfDue();
+                    unused.remove(new SourceTopic(stream));
+                }
             }
+            unused.forEach(
+                    topic -> Objects.requireNonNull(monitors.remove(topic)).close());
             List.copyOf(archives.values()).forEach(DataflowArchive::startPass);
         });
     }
 
-    private final class DataflowArchive {
-        private final int dataflowId;
-        private final ArchiveTopic topic;
-        private final QuotaBackoff backoff = new QuotaBackoff(log);
-        private final Map<String, WaitingPartitions> waitingByTable = new HashMap<>();
-        private @Nullable CompletableFuture<ArchiveWriter> writer;
-        /** False once it is known that no earlier leader has created the topic. */
-        private boolean mayExist = true;
+    private RetentionMonitor getMonitor(StreamEntry stream) {
+        return monitors.computeIfAbsent(
+                new SourceTopic(stream), topic -> new RetentionMonitor(log, term, topic.name()));
+    }
 
+    /** Copies one stream of a dataflow, so that a topic that is unreachable delays no other one. */
+    private final class InputArchive {
+        private final DataflowArchive archive;
+        private final DataflowInput input;
+        private final QuotaBackoff backoff = new QuotaBackoff(log);
+        private final WaitingPartitions waiting = new WaitingPartitions();
+        private @Nullable LogReader reader;
         private boolean busy;
 
-        private long nextRefreshMillis = Long.MIN_VALUE;
-
-        DataflowArchive(int dataflowId) {
-            this.dataflowId = dataflowId;
-            topic = new ArchiveTopic(namespace.getArchiveTopic(dataflowId));
+        InputArchive(DataflowArchive archive, DataflowInput input) {
+            this.archive = archive;
+            this.input = input;
         }
 
         void startPass() {
@@ -79,86 +118,190 @@ public final class SourceArchiver {
                 return;
             }
             busy = true;
-            term.whenDone(
+            archive.scope.whenDone(
                     runPass(),
-                    hasBacklog ->
-                            term.schedule(log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
+                    hasBacklog -> archive.scope.schedule(
+                            log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
                                 busy = false;
                                 if (hasBacklog) {
                                     startPass();
                                 }
                             }),
                     failure -> {
-                        LOGGER.warn("Cannot update {} yet: {}", topic.name(), failure.getMessage());
-                        closeWriter();
+                        LOGGER.warn(
+                                "Cannot copy {} to {} yet: {}",
+                                input.table(),
+                                archive.topic.name(),
+                                failure.getMessage());
                         busy = false;
                     });
         }
 
-        void closeWriter() {
+        /** Returns true if more records can be copied at once. */
+        private CompletableFuture<Boolean> runPass() {
+            Catalog catalog = control.getCatalog();
+            List<ReplayOffsets> needed =
+                    ReplayOffsets.listOffsets(catalog, archive.dataflowId, input.table(), archive.checkpoint);
+            if (needed.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            StreamEntry stream = catalog.getStream(input.table());
+            List<ReadPosition> starts = IntStream.range(0, stream.partitionCount())
+                    .mapToObj(index -> needed.stream()
+                            .map(offsets -> offsets.findStart(index))
+                            .min(Comparator.comparingLong(ReadPosition::offset))
+                            .orElseThrow())
+                    .toList();
+            RetentionMonitor monitor = getMonitor(stream);
+            return findEarlyEnds(needed.getFirst().reader(), stream, starts)
+                    .thenComposeAsync(
+                            earlyEnds -> copyRanges(
+                                    stream,
+                                    IntStream.range(0, starts.size())
+                                            .mapToObj(index -> new StreamCopier.CopyRange(
+                                                    index,
+                                                    starts.get(index),
+                                                    Math.max(
+                                                            monitor.findExpiringEnd(index),
+                                                            earlyEnds.getOrDefault(index, 0L))))
+                                            .toList()),
+                            archive.scope);
+        }
+
+        /**
+         * Returns the end offsets of the partitions whose waiting records are few enough to be copied early. They then also
+         * survive a shortened retention, and one that passes while no coordinator runs.
+         */
+        private CompletableFuture<Map<Integer, Long>> findEarlyEnds(
+                DataflowEntry dataflow, StreamEntry stream, List<ReadPosition> starts) {
+            List<Integer> partitions =
+                    waiting.observeStatus(dataflow, stream, control.getStatus(), term.getElapsedMillis());
+            if (partitions.isEmpty()
+                    || archive.findWriter()
+                            .filter(writer -> writer.getByteCount() >= MAX_EARLY_BYTES)
+                            .isPresent()) {
+                return CompletableFuture.completedFuture(Map.of());
+            }
+            return log.listOffsets(stream.table().topic()).thenApply(retained -> {
+                Map<Integer, Long> ends = partitions.stream()
+                        .filter(index -> index < retained.size())
+                        .collect(Collectors.toMap(
+                                index -> index, index -> retained.get(index).end()));
+                long offsetCount = ends.entrySet().stream()
+                        .mapToLong(
+                                end -> end.getValue() - starts.get(end.getKey()).offset())
+                        .sum();
+                return offsetCount <= MAX_EARLY_OFFSETS ? ends : Map.of();
+            });
+        }
+
+        private CompletableFuture<Boolean> copyRanges(StreamEntry stream, List<StreamCopier.CopyRange> ranges) {
+            if (archive.writer == null
+                    && ranges.stream().allMatch(range -> range.start().offset() >= range.endOffset())) {
+                return CompletableFuture.completedFuture(false);
+            }
+            if (reader == null) {
+                reader = log.openReader();
+                archive.scope.addCloseAction(reader::close);
+            }
+            LogReader source = reader;
+            return archive.openWriter()
+                    .thenCompose(writer ->
+                            new StreamCopier(log, source, writer, copyThread, input, stream).copyRecords(ranges));
+        }
+    }
+
+    private final class DataflowArchive {
+        private final int dataflowId;
+        private final ArchiveTopic topic;
+        private final Scope scope = new Scope(term, term::fail);
+        private final long createdMillis = term.getElapsedMillis();
+        private final Map<Integer, InputArchive> inputs = new TreeMap<>();
+        /** The latest one that this leader has seen. The status falls back to an older one during a recovery. */
+        private ReplayMark checkpoint;
+
+        private @Nullable CompletableFuture<ArchiveWriter> writer;
+        /** False once it is known that no earlier leader has created the topic. */
+        private boolean mayExist = true;
+
+        private boolean busy;
+
+        DataflowArchive(int dataflowId) {
+            this.dataflowId = dataflowId;
+            topic = new ArchiveTopic(namespace.getArchiveTopic(dataflowId));
+            checkpoint = new ReplayMark(dataflowId, Long.MIN_VALUE, List.of());
+        }
+
+        void addInput(DataflowInput input) {
+            inputs.computeIfAbsent(input.index(), _ -> new InputArchive(this, input));
+        }
+
+        void startPass() {
+            Catalog catalog = control.getCatalog();
+            DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
+            boolean readByPass = catalog.dataflows().values().stream()
+                    .anyMatch(pass -> pass.isSideOutputPass() && pass.getArchiveId() == dataflowId);
+            if (dataflow == null && !readByPass) {
+                deleteArchive();
+                return;
+            }
+            if (dataflow != null && !tryUpdateCheckpoint(dataflow)) {
+                return;
+            }
+            if (writer != null
+                    && writer.isDone()
+                    && findWriter().map(ArchiveWriter::hasFailed).orElse(true)) {
+                closeWriter();
+            }
+            inputs.values().forEach(InputArchive::startPass);
+            if (!busy) {
+                busy = true;
+                scope.whenDone(
+                        deleteUnusedBlocks(readByPass),
+                        _ -> scope.schedule(log.getPollDelayMillis(0), () -> busy = false),
+                        failure -> {
+                            LOGGER.warn("Cannot update {} yet: {}", topic.name(), failure.getMessage());
+                            busy = false;
+                        });
+            }
+        }
+
+        void close() {
+            scope.close();
+            closeWriter();
+        }
+
+        private void closeWriter() {
             if (writer != null) {
                 var _ = writer.thenAccept(ArchiveWriter::close);
                 writer = null;
             }
         }
 
-        /** Returns true if more records can be copied at once. */
-        private CompletableFuture<Boolean> runPass() {
-            Catalog catalog = control.getCatalog();
-            DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
-            boolean readByPass = catalog.dataflows().values().stream()
-                    .anyMatch(pass -> pass.isSideOutputPass() && pass.getArchiveId() == dataflowId);
-            if (dataflow == null) {
-                return readByPass ? CompletableFuture.completedFuture(false) : deleteArchive();
-            }
-            refreshRetention(catalog.listStreams(dataflow));
+        private Optional<ArchiveWriter> findWriter() {
+            return Optional.ofNullable(writer)
+                    .filter(opened -> opened.isDone() && !opened.isCompletedExceptionally())
+                    .map(CompletableFuture::join);
+        }
+
+        /** Returns false while a later checkpoint is likely to be reported soon. */
+        private boolean tryUpdateCheckpoint(DataflowEntry dataflow) {
             ClusterStatus status = control.getStatus();
-            List<List<Integer>> partitionsByInput = catalog.listStreams(dataflow).stream()
-                    .map(stream -> getWaitingPartitions(stream)
-                            .observeStatus(dataflow, stream, status, term.getElapsedMillis()))
-                    .toList();
-            if (dataflow.error() != null || dataflow.isSideOutputPass() || !isCheckpointKnown(dataflow, status)) {
-                return CompletableFuture.completedFuture(false);
+            ReplayMark reported = status.findLatestCheckpoint(dataflow);
+            if (reported.timeNanos() >= checkpoint.timeNanos()) {
+                checkpoint = reported;
             }
-            if (writer == null && partitionsByInput.stream().allMatch(List::isEmpty)) {
+            return status.isRunning(dataflow)
+                    || dataflow.isStopped()
+                    || term.getElapsedMillis() - createdMillis >= REPORT_TIMEOUT_MILLIS;
+        }
+
+        private CompletableFuture<?> deleteUnusedBlocks(boolean readByPass) {
+            if (writer == null) {
                 return openIfPresent();
             }
-            ReplayMark checkpoint = status.findLatestCheckpoint(dataflow);
-            return openWriter().thenCompose(archive -> {
-                CompletableFuture<Boolean> hasBacklog = readByPass
-                        ? CompletableFuture.completedFuture(false)
-                        : archive.deleteBlocksBelow(checkpoint).thenApply(_ -> false);
-                for (DataflowInput input : dataflow.listInputs()) {
-                    hasBacklog = hasBacklog.thenCompose(earlier -> archive.copyRecords(
-                                    input,
-                                    catalog.getStream(input.table()),
-                                    partitionsByInput.get(input.index()),
-                                    checkpoint)
-                            .thenApply(latest -> earlier || latest));
-                }
-                return hasBacklog;
-            });
-        }
-
-        private WaitingPartitions getWaitingPartitions(StreamEntry stream) {
-            return waitingByTable.computeIfAbsent(stream.table().name(), _ -> new WaitingPartitions());
-        }
-
-        private void refreshRetention(List<StreamEntry> streams) {
-            if (term.getElapsedMillis() >= nextRefreshMillis) {
-                nextRefreshMillis = term.getElapsedMillis() + RETENTION_REFRESH_MILLIS;
-                streams.forEach(stream -> term.whenDone(
-                        log.describeTopic(stream.table().topic()),
-                        found -> found.ifPresent(
-                                source -> getWaitingPartitions(stream).setRetention(source.retentionMillis())),
-                        failure -> LOGGER.debug(
-                                "Cannot describe {}", stream.table().topic(), failure)));
-            }
-        }
-
-        /** Until all tasks report, the known checkpoint is the one from which they started, which can be days old. */
-        private static boolean isCheckpointKnown(DataflowEntry dataflow, ClusterStatus status) {
-            return status.isRunning(dataflow) || dataflow.isStopped();
+            ReplayMark complete = checkpoint;
+            return readByPass ? writer : writer.thenCompose(opened -> opened.deleteBlocksBelow(complete));
         }
 
         private CompletableFuture<Boolean> openIfPresent() {
@@ -173,7 +316,7 @@ public final class SourceArchiver {
                                         ? openWriter().thenApply(_ -> false)
                                         : CompletableFuture.completedFuture(false);
                             },
-                            term);
+                            scope);
         }
 
         private CompletableFuture<ArchiveWriter> openWriter() {
@@ -186,12 +329,16 @@ public final class SourceArchiver {
         }
 
         /** {@link StorageCollector} deletes the topic too, but may do so before the last pass has created it. */
-        private CompletableFuture<Boolean> deleteArchive() {
-            closeWriter();
+        private void deleteArchive() {
+            CompletableFuture<?> creation = writer == null ? CompletableFuture.allOf() : writer;
+            close();
             archives.remove(dataflowId);
-            return mayExist
-                    ? log.deleteTopic(topic.name()).thenApply(_ -> false)
-                    : CompletableFuture.completedFuture(false);
+            if (mayExist) {
+                term.whenDone(
+                        creation.handle((_, _) -> topic.name()).thenCompose(log::deleteTopic),
+                        _ -> {},
+                        failure -> LOGGER.warn("Cannot delete {}: {}", topic.name(), failure.getMessage()));
+            }
         }
     }
 }

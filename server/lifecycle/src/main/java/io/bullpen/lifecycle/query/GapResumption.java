@@ -57,7 +57,7 @@ public final class GapResumption {
         this.table = table;
         var _ = CatalogLookup.requireStream(context.catalog(), table);
         failedDataflows = listFailedDataflows(context.catalog());
-        if (failedDataflows.isEmpty()) {
+        if (failedDataflows.stream().allMatch(DataflowEntry::isSideOutputPass)) {
             throw refuseStatement("none of its queries has failed; SHOW QUERIES lists their states");
         }
         recoveries = failedDataflows.stream().map(this::requireRecovery).toList();
@@ -110,6 +110,7 @@ public final class GapResumption {
 
     private long findEarliestCutNanos() {
         return failedDataflows.stream()
+                .filter(dataflow -> !dataflow.isSideOutputPass())
                 .mapToLong(dataflow -> Math.max(dataflow.startNanos(), dataflow.computeEarliestCutNanos()))
                 .max()
                 .orElseThrow();

@@ -6,8 +6,10 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,11 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
      * @param replacement the stream without its history, if recorded offsets now name other records
      * @param lostNanos a time above the lost records, or {@code Long.MIN_VALUE} if this stream has lost none
      */
-    record Start(String table, @Nullable StreamEntry replacement, List<SourcePoint> points, long lostNanos) {}
+    record Start(String table, @Nullable StreamEntry replacement, List<SourcePoint> points, long lostNanos) {
+        Start raiseLostNanos(long minNanos) {
+            return new Start(table, replacement, points, Math.max(lostNanos, minNanos));
+        }
+    }
 
     /** {@code cutNanos} is a time above everything that the failed dataflows have committed. */
     CompletableFuture<Start> findStart(long cutNanos) {
@@ -56,9 +63,18 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         return Futures.collectAll(streamReadPositions()
                         .map(positions -> loss.checkTruncated(positions, retained))
                         .toList())
-                .thenCompose(truncated -> truncated.contains(true)
-                        ? startWithoutHistory(topicId, retained, this::findReadOffset)
-                        : startFromMarks(retained, cutNanos));
+                .thenCompose(probes -> {
+                    boolean truncated = probes.contains(true);
+                    CompletableFuture<Start> start = truncated
+                            ? startWithoutHistory(topicId, retained, this::findReadOffset)
+                            : omitCompactedOffsets(loss, stream.listReplayableOffsets(retained))
+                                    .thenCompose(complete -> startFromMarks(complete, cutNanos));
+                    // Truncated records can be newer than any that remain.
+                    return truncated || hasError(MissingData::reportsTruncation)
+                            ? start.thenApply(
+                                    found -> found.raiseLostNanos(loss.boundEventNanos(context.getNowNanos())))
+                            : start;
+                });
     }
 
     static QueryException createRefusal(String table, String reason) {
@@ -67,13 +83,53 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 "table \"%s\" cannot resume after a gap: %s".formatted(table, reason));
     }
 
+    /** A compacted offset that has failed no dataflow yet fails the successors before any result depends on it. */
+    private CompletableFuture<List<OffsetRange>> omitCompactedOffsets(SourceLoss loss, List<OffsetRange> retained) {
+        if (!hasError(
+                error -> PartitionFetch.reportsCompaction(error, stream.table().topic()))) {
+            return CompletableFuture.completedFuture(retained);
+        }
+        List<OffsetRange> needed = raiseStarts(retained, this::findCheckpointOffset);
+        return loss.findCompleteStarts(needed).thenApply(starts -> raiseStarts(retained, starts::get));
+    }
+
+    private static List<OffsetRange> raiseStarts(List<OffsetRange> ranges, IntToLongFunction minOffset) {
+        return IntStream.range(0, ranges.size())
+                .mapToObj(index -> {
+                    long startOffset = Math.max(ranges.get(index).start(), minOffset.applyAsLong(index));
+                    return new OffsetRange(
+                            startOffset, Math.max(startOffset, ranges.get(index).end()));
+                })
+                .toList();
+    }
+
+    private boolean hasError(Predicate<String> condition) {
+        return failedDataflows.stream().anyMatch(dataflow -> condition.test(String.valueOf(dataflow.error())));
+    }
+
+    private long findCheckpointOffset(int partition) {
+        return failedDataflows.stream()
+                .map(dataflow -> dataflow.getInput(getTable())
+                        .selectPoints(dataflow.proposeGeneration()
+                                .recovery()
+                                .checkpoint()
+                                .replayPoints()))
+                .mapToLong(points -> SourcePoint.selectPoint(points, partition).offset())
+                .min()
+                .orElseThrow();
+    }
+
     private CompletableFuture<Start> startFromMarks(List<OffsetRange> retained, long cutNanos) {
         List<ReplayMark> marks = context.listMarks(getTable());
         List<SourcePoint> points =
                 StartPoints.selectPoints(marks, retained, cutNanos).points();
+        // A query that was created after the loss has a mark of an early time above the lost offsets.
+        List<ReplayMark> ownMarks = marks.stream()
+                .filter(mark -> failedDataflows.stream().anyMatch(dataflow -> dataflow.id() == mark.dataflowId()))
+                .toList();
         List<SourcePoint> pointsAfterLoss = points.stream()
-                .filter(point -> point.offset()
-                        > StartPoints.findLastPointBefore(marks, point.partition(), cutNanos)
+                .filter(point -> retained.get(point.partition()).start()
+                        > StartPoints.findLastPointBefore(ownMarks, point.partition(), cutNanos)
                                 .offset())
                 .toList();
         return new SourceLoss(context.log(), context.executor(), stream)

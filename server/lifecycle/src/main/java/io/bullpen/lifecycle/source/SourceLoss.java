@@ -14,12 +14,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Finds out which source records a failed dataflow has lost. */
 public record SourceLoss(LogService log, Executor executor, StreamEntry stream) {
+    /** Bounds the search for compacted offsets in all partitions together, because other statements wait for it. */
+    private static final long MAX_GAP_SCAN_BYTES = 512L << 20;
+
     /** The first record alone could be late, and so lie below the lost ones. */
     private static final int SCANNED_OFFSET_COUNT = 100;
 
@@ -30,7 +36,7 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
         readPositions.forEach((index, read) -> {
             if (read.offset() >= retained.get(index).start()) {
                 LogPartition partition = new LogPartition(stream.table().topic(), index);
-                probes.add(new PartitionFetch(partition, stream.topicId(), read.offset(), 1, read.leaderEpoch()));
+                probes.add(PartitionFetch.createProbe(partition, stream.topicId(), read));
             }
         });
         if (probes.isEmpty()) {
@@ -46,8 +52,30 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     }
 
     /**
-     * Estimates an event time above the records that were lost before {@code firstPoints}, from the rows that follow
-     * them. It is {@code nowNanos} if there is no such row, and {@code Long.MIN_VALUE} without points.
+     * Returns for each of {@code ranges} an offset from which compaction has removed no record of it. The search goes back
+     * from the end, and offsets that it does not reach count as removed.
+     */
+    public CompletableFuture<List<Long>> findCompleteStarts(List<OffsetRange> ranges) {
+        LogReader reader = log.openReader();
+        List<Long> starts = new ArrayList<>();
+        CompletableFuture<Void> search = CompletableFuture.allOf();
+        for (int index = 0; index < ranges.size(); index++) {
+            var scanner = new GapScanner(
+                    reader,
+                    executor,
+                    new LogPartition(stream.table().topic(), index),
+                    ranges.get(index),
+                    MAX_GAP_SCAN_BYTES / ranges.size());
+            search = search.thenCompose(_ -> scanner.findCompleteStart()).thenAccept(starts::add);
+        }
+        return search.thenApply(_ -> starts).whenComplete((_, _) -> reader.close());
+    }
+
+    /**
+     * Returns an event time above the records that were lost before {@code firstPoints}, or {@code Long.MIN_VALUE} without
+     * points. An accepted record is at most {@code 'max-future-skew'} ahead of a time at which it existed: the broker's
+     * timestamp of a successor, or else {@code nowNanos}. The times that producers have set prove nothing, because every
+     * successor can be late. They count only in a table without that option, for which no bound exists.
      */
     public CompletableFuture<Long> boundLostNanos(
             List<SourcePoint> firstPoints, List<OffsetRange> retained, long nowNanos) {
@@ -58,19 +86,26 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                     retained.get(point.partition()).end());
             ranges.set(point.partition(), new OffsetRange(point.offset(), endOffset));
         }
-        Map<Integer, Long> firstTimestamps = new HashMap<>();
-        Map<Integer, Long> boundsByPartition = new HashMap<>();
-        TopicScanner.Visitor visitor = (partition, _, kind, classifier) -> {
-            if (kind == RecordClassifier.Kind.ROW) {
-                // A lost record was appended before the first row, and is at most the lateness after an accepted one.
-                long appendNanos = firstTimestamps.computeIfAbsent(partition, _ -> classifier.getTimeCapNanos());
-                long eventNanos = classifier.getTimeNanos() + stream.table().latenessNanos() + 1;
-                boundsByPartition.merge(partition, Math.min(appendNanos, eventNanos), Math::max);
+        Long maxSkewNanos = stream.table().maxFutureSkewNanos();
+        Map<Integer, Long> appendTimes = new HashMap<>();
+        LongSummaryStatistics eventTimes = new LongSummaryStatistics();
+        TopicScanner.Visitor visitor = (partition, record, kind, classifier) -> {
+            if (record.hasLogAppendTime()) {
+                appendTimes.putIfAbsent(partition, TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis() + 1));
+            }
+            if (maxSkewNanos == null && kind == RecordClassifier.Kind.ROW) {
+                eventTimes.accept(classifier.getTimeNanos() + stream.table().latenessNanos() + 1);
             }
         };
         return TopicScanner.scanRanges(log, executor, stream, ranges, visitor)
-                .thenApply(_ -> boundsByPartition.values().stream()
-                        .max(Long::compare)
-                        .orElse(firstPoints.isEmpty() ? Long.MIN_VALUE : nowNanos));
+                .thenApply(_ -> firstPoints.stream()
+                        .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
+                        .reduce(eventTimes.getMax(), Math::max));
+    }
+
+    /** Returns an event time above the accepted records that were appended before {@code appendNanos}. */
+    public long boundEventNanos(long appendNanos) {
+        return Math.addExact(
+                appendNanos, Objects.requireNonNullElse(stream.table().maxFutureSkewNanos(), 0L));
     }
 }

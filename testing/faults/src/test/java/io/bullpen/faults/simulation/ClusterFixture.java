@@ -34,6 +34,9 @@ abstract class ClusterFixture {
     static final String TOTALS =
             "SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events";
 
+    /** The default {@code 'max-future-skew'}, by which a gap extends beyond the arrival of the lost records. */
+    static final int MAX_FUTURE_SKEW_MILLIS = 60_000;
+
     final Simulator simulator = new Simulator(1);
     final SimulatedCluster cluster;
     final SimulatedLog log;

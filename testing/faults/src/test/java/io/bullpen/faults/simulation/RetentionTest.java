@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.StoredBatch;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest extends ClusterFixture {
     private static final String ARCHIVE_TOPIC = "bullpen.archive.2";
+    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
     private static final String RESULT_TOPIC = "bullpen.results.totals";
 
     /** A reader of this heap stops fetching a partition at about 8,000 waiting rows. */
@@ -130,6 +137,149 @@ class RetentionTest extends ClusterFixture {
         execute("DROP QUERY totals");
         simulator.runFor(5000);
         assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
+    }
+
+    @Test
+    void replacesTheCopiesOfTruncatedRecords() {
+        cluster.getProcess("worker").kill();
+        runFeed(15_000);
+        log.truncateRecords(new LogPartition("events", 1), 100);
+        appendEvent(1, "replacement", 0);
+        runFeed(20_000);
+        expireSourceAfter(5000);
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertNothingIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 49})
+    void failsIfTheCopiesReplaceRecordsThatWereRead(int truncatedOffset) {
+        simulator.runFor(2000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        log.truncateRecords(new LogPartition("events", 0), truncatedOffset);
+        log.truncateRecords(new LogPartition("events", 1), truncatedOffset);
+        runFeed(10_000);
+        cluster.restartNode("coordinator");
+        expireSourceAfter(30_000);
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheRecordsBehindAnOpenTransaction(boolean committed) {
+        log.enforceRetention("events", 30_000, -1);
+        appendTransaction(70_000, committed);
+        runFeed(2000);
+        appendTransaction(1000, !committed);
+        runFeed(40_000);
+        restartNodes();
+        runFeed(40_000);
+
+        assertOutputIsCurrent("totals");
+        assertNothingIsLost();
+    }
+
+    @Test
+    void keepsTheRecordsOfAStreamWhileAnotherIsUnreachable() {
+        log.ensureTopic("bids", 1);
+        execute("""
+                CREATE TABLE bids (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('connector' = 'kafka', 'topic' = 'bids', 'format' = 'json')""");
+        execute(
+                "CREATE QUERY names AS SELECT name, event_time FROM events UNION ALL SELECT name, event_time FROM bids");
+        runFeed(2000);
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator").delayRequests("bids", 600_000);
+        appendBid();
+        runFeed(60_000);
+        restartNodes();
+        runFeed(15_000);
+        appendBid();
+        runFeed(2000);
+
+        assertThat(getProgress("names").formatState()).isEqualTo("running");
+        assertNothingIsLost();
+    }
+
+    @Test
+    void limitsTheDecompressedSizeOfATransaction() {
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        String name = "x".repeat(100_000);
+        IntStream.range(0, 200).forEach(_ -> appendEvent(0, name, 0));
+        cluster.restartNode("coordinator");
+        simulator.runFor(30_000);
+
+        Map<Long, Integer> bytesByTransaction =
+                log.readCommitted(new LogPartition(ARCHIVE_TOPIC, 1), 0).batches().stream()
+                        .collect(Collectors.toMap(StoredBatch::producerId, StoredBatch::byteCount, Integer::sum));
+        assertThat(bytesByTransaction.values()).allMatch(byteCount -> byteCount < 5 << 20);
+        assertThat(bytesByTransaction.values().stream().reduce(0, Integer::sum)).isGreaterThan(20_000_000);
+    }
+
+    @Test
+    void keepsTheRecordsThatASizeLimitRemovesFromARunningQuery() {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        log.enforceRetention("events", WEEK_MILLIS, 50_000);
+        runFeed(90_000);
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void keepsTheRecordsWithOldTimestampsOfARunningQuery() {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(150_000);
+        log.enforceRetention("events", 180_000, -1);
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(50_000);
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void doesNotCopyALargeBacklogThatIsFarFromExpiry() {
+        log.declareRetention("events", WEEK_MILLIS);
+        cluster.getProcess("worker").kill();
+        LogPartition partition = new LogPartition("events", 0);
+        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
+        simulator.runFor(20_000);
+
+        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
+    }
+
+    @Test
+    void keepsTheRecordsThatExpireDuringARecovery() {
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator")
+                .delayRequests(Namespace.DEFAULT.getPositionPartition().topic(), 50_000);
+        cluster.getProcess("worker").kill();
+        runFeed(45_000);
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    private void appendBid() {
+        log.appendRecord(new LogPartition("bids", 0), null, createRow(), Map.of());
+    }
+
+    private void appendTransaction(int durationMillis, boolean committed) {
+        log.appendTransaction(new LogPartition("events", 0), createRow(), durationMillis, committed);
+    }
+
+    private ByteSlice createRow() {
+        return ByteSlice.ofUtf8("{\"name\":\"t%d\",\"event_time\":%1$d}".formatted(simulator.getEpochMillis()));
     }
 
     private void expireSourceAfter(int durationMillis) {

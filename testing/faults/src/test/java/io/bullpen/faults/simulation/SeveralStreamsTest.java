@@ -262,7 +262,7 @@ class SeveralStreamsTest extends ClusterFixture {
         assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
 
         execute("ALTER TABLE %s RESUME AFTER GAP".formatted(table));
-        runBothFeeds(10_000);
+        runBothFeeds(MAX_FUTURE_SKEW_MILLIS + 10_000);
 
         List.of("spreads", "bids", "totals").forEach(this::assertOutputIsCurrent);
         assertThat(countRecords("bullpen.late.events")).isEqualTo(3);

@@ -53,7 +53,7 @@ class SourceGapTest extends ClusterFixture {
         int publishedCount = countRecords(COUNTS_TOPIC);
 
         CompletableFuture<?> statement = cluster.executeStatement(RESUME);
-        runFeedWithLateRecord(8000);
+        runFeedWithLateRecord(MAX_FUTURE_SKEW_MILLIS + 8000);
 
         assertThat(statement).isCompleted();
         assertThat(getProgress("totals").formatState()).isEqualTo("running");
@@ -77,7 +77,7 @@ class SourceGapTest extends ClusterFixture {
         execute(RESUME);
 
         SourceGap gap = getCatalog().gaps().getFirst();
-        assertThat(Duration.ofNanos(gap.endNanos() - gap.startNanos()))
+        assertThat(Duration.ofNanos(gap.endNanos() - gap.startNanos()).minusMillis(MAX_FUTURE_SKEW_MILLIS))
                 .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(6));
         assertThat(gap.cause()).contains(DAMAGED_PARTITION.toString());
         simulator.runFor(5000);

@@ -1,0 +1,18 @@
+package io.bullpen.environment.log;
+
+/**
+ * The header of a record batch, which can also be aborted or a transaction marker.
+ *
+ * @param recordCount less than the number of {@code offsets} after compaction
+ * @param byteCount the size in the log, after compression
+ * @param producerId relates the batches of a transaction to its marker, which is the producer's next one
+ */
+public record StoredBatch(OffsetRange offsets, int recordCount, int byteCount, Kind kind, long producerId) {
+    /** What a batch contains. */
+    public enum Kind {
+        NON_TRANSACTIONAL,
+        TRANSACTIONAL,
+        COMMIT_MARKER,
+        ABORT_MARKER
+    }
+}
