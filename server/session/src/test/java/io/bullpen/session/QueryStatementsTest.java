@@ -251,6 +251,23 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
     }
 
     @Test
+    void latestFindsTheWatermarkBeforeALookBackOfLateRecords() throws Exception {
+        topics.ensureTopic("trades", 4096);
+        appendTrade(0, 0);
+        for (int index = 0; index < 2_000; index++) {
+            appendTrade(0, -90_000);
+        }
+        simulator.runFor(120_000);
+        appendTrade(0, -90_000);
+        for (int index = 0; index < 2_000; index++) {
+            appendTrade(0, 90_000);
+        }
+
+        createQuery("q", "latest");
+        assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 2_001, toNanos(-200)));
+    }
+
+    @Test
     void validatesLimitsAndResumeOptions() throws Exception {
         execute(
                 "CREATE QUERY q WITH ('max-state' = '2 mb', 'max-output-rate' = 'unlimited') AS SELECT symbol FROM trades");

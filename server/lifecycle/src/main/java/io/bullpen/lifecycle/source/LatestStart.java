@@ -109,9 +109,13 @@ public final class LatestStart {
                         ? new OffsetRange(0, 0)
                         : new OffsetRange(offsets.get(index).start(), firstOffsets.get(index)));
         TailScan earlier = new TailScan(log, executor, table);
+        // With a watermark that is too low, a late record would count as a row before the start, and be dropped silently.
         return earlier.scanWatermarks(catalog, nowNanos, earlierOffsets)
+                .thenCompose(_ -> earlier.completeWatermarks(catalog, nowNanos, earlierOffsets))
                 .thenApply(_ -> mapPartitions(index -> known.get(index)
-                        .orElseGet(() -> earlier.getPartition(index).findStartPoint(startNanos))));
+                        .orElseGet(() -> earlier.getPartition(index).isExact()
+                                ? earlier.getPartition(index).findStartPoint(startNanos)
+                                : marked.get(index))));
     }
 
     private <T> List<T> mapPartitions(IntFunction<T> function) {

@@ -95,6 +95,11 @@ final class PartitionTail {
         return new SourcePoint(partition, nextOffset, watermark.getNanos());
     }
 
+    /** Returns a log timestamp below which the capped event time of a record is too low to reach the watermark. */
+    long computeMinRaisingMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(watermark.getNanos() + table.latenessNanos()) - 1;
+    }
+
     /** Returns a log timestamp below which a record can neither be a row from {@code startNanos} on, nor raise the watermark. */
     long computeMinRelevantMillis(long startNanos) {
         Long skewNanos = table.maxFutureSkewNanos();

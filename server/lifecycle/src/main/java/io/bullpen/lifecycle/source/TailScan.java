@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 final class TailScan {
     private static final int MAX_SCAN_RECORDS = 1 << 18;
     private static final int MAX_EXTENDED_SCAN_RECORDS = 1 << 22;
+    private static final int MAX_EXACT_SCAN_RECORDS = 1 << 24;
     private static final int MIN_PARTITION_RECORDS = 1 << 10;
 
     private final LogService log;
@@ -35,15 +36,14 @@ final class TailScan {
 
     /** Scans the last records of {@code offsets}. */
     CompletableFuture<Void> scanRecords(Catalog catalog, long nowNanos, List<OffsetRange> offsets) {
-        return scanRecords(catalog, nowNanos, offsets, MAX_SCAN_RECORDS);
+        return scanRecords(catalog, nowNanos, offsets, divideRecords(MAX_SCAN_RECORDS, offsets));
     }
 
     private CompletableFuture<Void> scanRecords(
-            Catalog catalog, long nowNanos, List<OffsetRange> offsets, int maxTotalRecords) {
+            Catalog catalog, long nowNanos, List<OffsetRange> offsets, int maxRecords) {
         while (partitions.size() < offsets.size()) {
             partitions.add(new PartitionTail(table, partitions.size()));
         }
-        int maxRecords = Math.max(MIN_PARTITION_RECORDS, maxTotalRecords / offsets.size());
         List<OffsetRange> ranges = IntStream.range(0, offsets.size())
                 .mapToObj(index -> partitions.get(index).startScan(catalog, nowNanos, offsets.get(index), maxRecords))
                 .toList();
@@ -74,8 +74,42 @@ final class TailScan {
                     partitions.set(index, new PartitionTail(table, index));
                 }
             }
-            return scanRecords(catalog, nowNanos, offsets, MAX_EXTENDED_SCAN_RECORDS);
+            return scanRecords(catalog, nowNanos, offsets, divideRecords(MAX_EXTENDED_SCAN_RECORDS, offsets));
         });
+    }
+
+    /**
+     * Scans each partition whose watermark is not exact again, from the first record whose log timestamp allows a higher
+     * one. Does nothing if those are too many records.
+     */
+    CompletableFuture<Void> completeWatermarks(Catalog catalog, long nowNanos, List<OffsetRange> offsets) {
+        if (partitions.stream().allMatch(PartitionTail::isExact)) {
+            return CompletableFuture.allOf();
+        }
+        return log.findOffsets(table.topic(), partitions.stream().map(PartitionTail::computeMinRaisingMillis).toList())
+                .thenComposeAsync(firstOffsets -> {
+                    List<OffsetRange> ranges = new ArrayList<>(offsets);
+                    List<Integer> indexes = IntStream.range(0, offsets.size())
+                            .filter(index -> !partitions.get(index).isExact())
+                            .boxed()
+                            .toList();
+                    long recordCount = 0;
+                    for (int index : indexes) {
+                        OffsetRange range = offsets.get(index);
+                        long startOffset = Math.clamp(firstOffsets.get(index), range.start(), range.end());
+                        ranges.set(index, new OffsetRange(startOffset, range.end()));
+                        recordCount += range.end() - startOffset;
+                    }
+                    if (recordCount >= MAX_EXACT_SCAN_RECORDS) {
+                        return CompletableFuture.allOf();
+                    }
+                    indexes.forEach(index -> partitions.set(index, new PartitionTail(table, index)));
+                    return scanRecords(catalog, nowNanos, ranges, MAX_EXACT_SCAN_RECORDS);
+                }, executor);
+    }
+
+    private static int divideRecords(int totalCount, List<OffsetRange> offsets) {
+        return Math.max(MIN_PARTITION_RECORDS, totalCount / offsets.size());
     }
 
     /**
