@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputStartNanos the event time below which its predecessor has the output, or {@link #NO_OUTPUT}
  * @param startPoints for each partition, a point no later than its first row; empty for those of its dataflow
  * @param suspension why it has ended without a successor although it was not dropped, or null
+ * @param insufficientThreadCount if it is suspended for lack of room on the workers, the threads that those had; otherwise 0
  */
 @Stored("QueryEntry")
 public record QueryEntry(
@@ -33,7 +34,10 @@ public record QueryEntry(
         @Stored("suspension") @Nullable String suspension,
 
         @Stored(value = "transfer", defaultJson = StateTransfer.NONE_JSON)
-        StateTransfer transfer)
+        StateTransfer transfer,
+
+        @Stored(value = "insufficientThreadCount", defaultJson = "0")
+        int insufficientThreadCount)
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
 
@@ -99,7 +103,12 @@ public record QueryEntry(
         return copyWith(copy -> {
             copy.endNanos = newEndNanos;
             copy.suspension = newSuspension;
+            copy.insufficientThreadCount = 0;
         });
+    }
+
+    public QueryEntry withInsufficientThreadCount(int threadCount) {
+        return copyWith(copy -> copy.insufficientThreadCount = threadCount);
     }
 
     public QueryEntry withOutputStart(long newOutputStartNanos) {
@@ -147,7 +156,8 @@ public record QueryEntry(
                 copy.outputStartNanos,
                 copy.startPoints,
                 copy.suspension,
-                copy.transfer);
+                copy.transfer,
+                copy.insufficientThreadCount);
     }
 
     /** The components that can change. */
@@ -165,5 +175,6 @@ public record QueryEntry(
         String suspension = suspension();
 
         StateTransfer transfer = transfer();
+        int insufficientThreadCount = insufficientThreadCount();
     }
 }

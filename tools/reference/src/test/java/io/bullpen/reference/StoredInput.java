@@ -90,7 +90,8 @@ public final class StoredInput {
                 startNanos,
                 List.of(),
                 null,
-                StateTransfer.NONE));
+                StateTransfer.NONE,
+                /* insufficientThreadCount= */ 0));
     }
 
     public void appendTrade(int partition, String symbol, int price, long timeMillis) {

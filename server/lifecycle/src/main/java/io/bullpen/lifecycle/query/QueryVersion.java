@@ -110,7 +110,8 @@ record QueryVersion(
                 Math.max(startNanos, predecessorEndNanos),
                 startPoints,
                 null,
-                StateTransfer.NONE));
+                StateTransfer.NONE,
+                /* insufficientThreadCount= */ 0));
     }
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {

@@ -109,7 +109,8 @@ public final class LatestStart {
                         ? new OffsetRange(0, 0)
                         : new OffsetRange(offsets.get(index).start(), firstOffsets.get(index)));
         TailScan earlier = new TailScan(log, executor, table);
-        // With a watermark that is too low, a late record would count as a row before the start, and be dropped silently.
+        // With a watermark that is too low, a late record would count as a row before the start, and be dropped
+        // silently.
         return earlier.scanWatermarks(catalog, nowNanos, earlierOffsets)
                 .thenCompose(_ -> earlier.completeWatermarks(catalog, nowNanos, earlierOffsets))
                 .thenApply(_ -> mapPartitions(index -> known.get(index)

@@ -86,26 +86,32 @@ final class TailScan {
         if (partitions.stream().allMatch(PartitionTail::isExact)) {
             return CompletableFuture.allOf();
         }
-        return log.findOffsets(table.topic(), partitions.stream().map(PartitionTail::computeMinRaisingMillis).toList())
-                .thenComposeAsync(firstOffsets -> {
-                    List<OffsetRange> ranges = new ArrayList<>(offsets);
-                    List<Integer> indexes = IntStream.range(0, offsets.size())
-                            .filter(index -> !partitions.get(index).isExact())
-                            .boxed()
-                            .toList();
-                    long recordCount = 0;
-                    for (int index : indexes) {
-                        OffsetRange range = offsets.get(index);
-                        long startOffset = Math.clamp(firstOffsets.get(index), range.start(), range.end());
-                        ranges.set(index, new OffsetRange(startOffset, range.end()));
-                        recordCount += range.end() - startOffset;
-                    }
-                    if (recordCount >= MAX_EXACT_SCAN_RECORDS) {
-                        return CompletableFuture.allOf();
-                    }
-                    indexes.forEach(index -> partitions.set(index, new PartitionTail(table, index)));
-                    return scanRecords(catalog, nowNanos, ranges, MAX_EXACT_SCAN_RECORDS);
-                }, executor);
+        return log.findOffsets(
+                        table.topic(),
+                        partitions.stream()
+                                .map(PartitionTail::computeMinRaisingMillis)
+                                .toList())
+                .thenComposeAsync(
+                        firstOffsets -> {
+                            List<OffsetRange> ranges = new ArrayList<>(offsets);
+                            List<Integer> indexes = IntStream.range(0, offsets.size())
+                                    .filter(index -> !partitions.get(index).isExact())
+                                    .boxed()
+                                    .toList();
+                            long recordCount = 0;
+                            for (int index : indexes) {
+                                OffsetRange range = offsets.get(index);
+                                long startOffset = Math.clamp(firstOffsets.get(index), range.start(), range.end());
+                                ranges.set(index, new OffsetRange(startOffset, range.end()));
+                                recordCount += range.end() - startOffset;
+                            }
+                            if (recordCount >= MAX_EXACT_SCAN_RECORDS) {
+                                return CompletableFuture.allOf();
+                            }
+                            indexes.forEach(index -> partitions.set(index, new PartitionTail(table, index)));
+                            return scanRecords(catalog, nowNanos, ranges, MAX_EXACT_SCAN_RECORDS);
+                        },
+                        executor);
     }
 
     private static int divideRecords(int totalCount, List<OffsetRange> offsets) {

@@ -19,6 +19,7 @@ public record LifecycleSupervisor(NodeEnvironment environment) implements QueryS
     public void startDuties(ClusterControl control, LatencyMonitor latency, Scope term) {
         new DataflowMerger(control, environment, latency, term).start();
         new QueryLimiter(control, environment, term).start();
+        new QueryResumer(control, environment, term).start();
         new QuerySwitcher(control, term).start();
         new QueryCollector(control, term).start();
     }

@@ -66,18 +66,24 @@ final class QueryLimiter {
         ClusterStatus status = control.getStatus();
         baselinesByDataflow.keySet().retainAll(catalog.dataflows().keySet());
         Map<Integer, String> violations = new TreeMap<>();
+        Map<Integer, String> ownViolations = new TreeMap<>();
         status.workers().stream()
                 .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
                 .forEach(worker -> violations.putAll(WorkerStateLimit.findViolations(
                         worker, id -> predictSuspension(id).isPresent())));
         catalog.dataflows().values().stream()
                 .filter(status::isRunning)
-                .forEach(dataflow -> violations.putAll(
+                .forEach(dataflow -> ownViolations.putAll(
                         findViolations(catalog.listQueries(dataflow.id()), status.listTasks(dataflow))));
+        violations.putAll(ownViolations);
+        int threadCount = QueryResumer.countThreadsInUse(catalog, status);
         return Futures.collectAll(violations.entrySet().stream()
                 .flatMap(violation -> predictSuspension(violation.getKey()).stream()
                         .filter(suspension -> status.isRunning(getDataflow(suspension.violator())))
-                        .map(suspension -> suspendQuery(suspension, violation.getValue())))
+                        .map(suspension -> suspendQuery(
+                                suspension,
+                                violation.getValue(),
+                                ownViolations.containsKey(violation.getKey()) ? 0 : threadCount)))
                 .toList());
     }
 
@@ -138,7 +144,8 @@ final class QueryLimiter {
     }
 
     /** Creates the topic for the state first, so that the dataflow does not wait for that. */
-    private CompletableFuture<Catalog> suspendQuery(QuerySuspension predicted, String reason) {
+    private CompletableFuture<Catalog> suspendQuery(
+            QuerySuspension predicted, String reason, int insufficientThreadCount) {
         int dataflowId = predicted.violator().dataflowId();
         StandingQuery query = predicted.violator().query();
         return predicted
@@ -157,7 +164,11 @@ final class QueryLimiter {
                                 .filter(actual -> actual.findSavedId().equals(predicted.findSavedId()))
                                 .map(actual -> {
                                     LOGGER.warn("Suspending query {}: {}", query.name(), reason);
-                                    return actual.listChanges(reason, hasTopic);
+                                    return actual.listChanges(reason, hasTopic).stream()
+                                            .map(change -> change instanceof QueryEntry entry && entry.isCurrent()
+                                                    ? entry.withInsufficientThreadCount(insufficientThreadCount)
+                                                    : change)
+                                            .toList();
                                 })
                                 .orElse(List.of())));
     }

@@ -3,6 +3,7 @@ package io.bullpen.lifecycle.transaction;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourcePoint;
@@ -67,7 +68,11 @@ public final class Dataflows {
         CompletableFuture<Catalog> removed =
                 CompletableFuture.completedFuture(context.control().getCatalog());
         for (DataflowEntry dataflow : dataflows.reversed()) {
-            removed = removed.thenCompose(_ -> context.control().removeDataflow(dataflow.id(), _ -> true));
+            // The coordinator may have resumed a query in it since the statement began.
+            removed = removed.thenCompose(_ -> context.control()
+                    .removeDataflow(
+                            dataflow.id(),
+                            latest -> latest.listQueries(dataflow.id()).stream().noneMatch(QueryEntry::isCurrent)));
         }
         return removed;
     }

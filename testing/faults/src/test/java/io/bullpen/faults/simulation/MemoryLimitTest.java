@@ -55,7 +55,7 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
-    void keepsQueriesSuspendedThatTheSurvivorsOfAFailureCouldNotHold() {
+    void resumesQueriesThatTheSurvivorsOfAFailureCouldNotHold() {
         startClusterWithSixQueries();
         cluster.startWorker("second", 2);
         runFeed(5000);
@@ -65,12 +65,17 @@ class MemoryLimitTest extends ClusterFixture {
 
         cluster.getProcess("second").kill();
         runFeed(10_000);
+        assertThat(getCatalog().queries().values()).anyMatch(entry -> entry.suspension() != null);
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
         cluster.startWorker("second", 2);
-        runFeed(20_000);
+        runFeed(50_000);
 
         assertThat(getCatalog().listAssignedSlots()).hasSize(4);
-        assertThat(getCatalog().queries().values()).anyMatch(entry -> entry.suspension() != null);
+        List<String> queries = List.of("a", "b", "c", "d", "e", "f");
+        queries.forEach(this::assertOutputIsCurrent);
         assertOutputEqualsReference();
+        assertThat(queries).map(this::readResults).containsOnly(readResults("a"));
     }
 
     @Test

@@ -1,0 +1,91 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.CatalogEditor;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.GroupChooser;
+import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.sql.QueryOptions;
+import io.bullpen.sql.Statement;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resumes the queries that were suspended for lack of room, once a returning or new worker has taken tasks. A query that
+ * still does not fit is suspended with the higher thread count, so each attempt needs a larger cluster than the last.
+ */
+final class QueryResumer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryResumer.class);
+
+    /** Threads count from their second poll, so that the tasks of all dataflows can move to them first. */
+    private static final int POLL_MILLIS = 10_000;
+
+    private static final SessionUser USER = SessionUser.ofTrusted("coordinator");
+
+    private final ClusterControl control;
+    private final CatalogEditor editor;
+    private final Scope term;
+    private int previousThreadCount;
+
+    QueryResumer(ClusterControl control, NodeEnvironment environment, Scope term) {
+        this.control = control;
+        this.term = term;
+        editor = new CatalogEditor(
+                control,
+                environment.log(),
+                environment.namespace(),
+                () -> Instant.ofEpochMilli(term.getEpochMillis()),
+                term,
+                GroupChooser.DEFAULT);
+    }
+
+    /** Counts all threads of the workers that run a task of a primary dataflow. */
+    static int countThreadsInUse(Catalog catalog, ClusterStatus status) {
+        Set<String> workerIds = catalog.dataflows().values().stream()
+                .filter(DataflowEntry::primary)
+                .flatMap(dataflow -> dataflow.proposeGeneration().listWorkerIds().stream())
+                .collect(Collectors.toSet());
+        return status.workers().stream()
+                .filter(worker -> worker.state() != ClusterStatus.State.FAILED && workerIds.contains(worker.id()))
+                .mapToInt(ClusterStatus.WorkerStatus::threadCount)
+                .sum();
+    }
+
+    void start() {
+        term.repeatWithDelay(POLL_MILLIS, this::resumeQueries);
+    }
+
+    private CompletableFuture<?> resumeQueries() {
+        int threadCount = countThreadsInUse(control.getCatalog(), control.getStatus());
+        int stableThreadCount = Math.min(threadCount, previousThreadCount);
+        previousThreadCount = threadCount;
+        return Futures.collectAll(CatalogLookup.listCurrentQueries(control.getCatalog()).stream()
+                .filter(entry ->
+                        entry.insufficientThreadCount() > 0 && entry.insufficientThreadCount() < stableThreadCount)
+                .map(entry -> resumeQuery(entry.query().name()))
+                .toList());
+    }
+
+    private CompletableFuture<Catalog> resumeQuery(String name) {
+        LOGGER.info("Resuming query {}, because more workers run tasks", name);
+        return editor.resumeQuery(new Statement.ResumeQuery(name, QueryOptions.DEFAULT), USER, LOGGER::warn)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOGGER.warn(
+                                "Cannot resume query {}: {}",
+                                name,
+                                Scope.unwrapFailure(failure).getMessage());
+                    }
+                });
+    }
+}
