@@ -65,6 +65,62 @@ class ReferenceStatementsTest extends SessionFixture {
         assertThat(queryRows(SELECT_ALL)).hasSize(4).isEqualTo(expectedRows);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "csv, ESCAPE '\\'", "csv, NULL 'NA'", "text, DELIMITER '|'"})
+    void reloadsBlankValuesAndValuesThatResembleMarkers(String format) throws Exception {
+        execute("CREATE TABLE codes (code VARCHAR PRIMARY KEY)");
+        for (String target : List.of("codes (code)", "symbols (symbol)")) {
+            String table = target.substring(0, target.indexOf(' '));
+            execute("INSERT INTO " + target + " VALUES ('a'), (' '), (''), ('\\.'), ('\\n|\"\\'), ('\t'), ('\r\n')");
+            List<String> expectedRows = queryRows("SELECT * FROM " + table + " ORDER BY 1");
+            var output = (Result.CopyOut) execute("COPY %s TO STDOUT WITH (FORMAT %s)".formatted(table, format));
+
+            copyData(
+                    "COPY %s FROM STDIN WITH (FORMAT %s, REPLACE)".formatted(table, format),
+                    String.join("", output.lines().readBatch()));
+
+            assertThat(queryRows("SELECT * FROM " + table + " ORDER BY 1")).hasSize(7).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void decodesEveryEscapeOfTheTextFormat() throws Exception {
+        copyData(
+                "COPY symbols FROM STDIN",
+                "A\t\\303\\251\\x41\\x9\\7\t1\r\n\r\nB\t\\b\\f\\v\\q\\xg\\\\N\\\té\\\n\t\\N\n\t\t\n\\.\n");
+
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|éA\t\7|1", "B|\b\f\13qxg\\N\té\n|NULL");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A,x\\/y,1/B,\\303,2 | line 3: the escapes
+            A,\\0,1             | line 1: the escapes
+            A,x,1/\\N,\\N,\\N   | line 2: column "symbol" is NOT NULL
+            A,x,1\\             | line 1: the data ends with a backslash
+            """)
+    void refusesInvalidTextFormat(String lines, String expectedText) {
+        assertThatThrownBy(() -> copyData("COPY symbols FROM STDIN WITH (DELIMITER ',')", lines.replace('/', '\n')))
+                .hasMessageContaining(expectedText);
+    }
+
+    @Test
+    void appliesCsvEscapeOnlyToQuotedQuotesAndEscapes() throws Exception {
+        copyData(
+                "COPY symbols FROM STDIN WITH (FORMAT csv, ESCAPE '\\')",
+                "A,C:\\new\\\\5\"\\,1\nB, \"\\t\\\"\\\\\",2\n");
+
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|C:\\new\\\\5\"\\|1", "B|\\t\"\\|2");
+    }
+
+    @Test
+    void refusesUnquotedSpacesAsTheOnlyCsvValue() throws Exception {
+        execute("CREATE TABLE codes (code VARCHAR PRIMARY KEY)");
+
+        assertThatThrownBy(() -> copyData("COPY codes FROM STDIN WITH (FORMAT csv)", "a\n \n"))
+                .hasMessageContaining("line 2");
+    }
+
     @Test
     void refusesRowOfTotalsButNotKeyNamedTotal() throws InterruptedException {
         String data = "symbol,sector,lot\nA,x,10\nB,y,20\nTotal,,";

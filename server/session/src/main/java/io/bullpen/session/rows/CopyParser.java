@@ -1,5 +1,7 @@
 package io.bullpen.session.rows;
 
+import java.util.Objects;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -13,36 +15,24 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the text or CSV data of {@code columns} into records. An error names {@code subject} and the line. */
 record CopyParser(CopyOptions options, List<Column> columns, String subject) {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
-    /** psql sends this line after data that is embedded in a script. */
-    private static final List<String> END_MARKER = List.of("\\.");
 
-    /**
-     * Stands for an escaped backslash during parsing, because the library tests for the NULL marker only after it has
-     * unescaped a field. Valid data never contains it.
-     */
-    private static final String BACKSLASH_SUBSTITUTE = "\0";
-
-    /** Passes the fields and the line number of each record that is not blank to {@code visitor}. */
+    /** Passes the fields and the line number of each record that is not padding to {@code visitor}. */
     void parseRecords(byte[] data, ObjLongConsumer<List<@Nullable String>> visitor) {
-        String text = options.csv() ? decodeText(data) : decodeText(data).replace("\\\\", BACKSLASH_SUBSTITUTE);
+        String text = decodeText(data);
         long lineNumber = 1;
-        try (CSVParser parser = CSVParser.parse(text, chooseFormat(text))) {
-            for (CSVRecord record : parser) {
-                List<@Nullable String> fields = record.stream()
-                        .<@Nullable String>map(
-                                field -> field == null ? null : field.replace(BACKSLASH_SUBSTITUTE, "\\"))
-                        .toList();
-                if (CopyLayout.countFields(fields) > 0 && !fields.equals(END_MARKER)) {
+        try {
+            CopyRecords records =
+                    options.csv() ? new CsvRecords(text, chooseFormat(text), columns) : new TextRecords(text, options);
+            for (List<@Nullable String> fields = records.readRecord(); fields != null; fields = records.readRecord()) {
+                if (!isPadding(fields)) {
                     visitor.accept(fields, lineNumber);
                 }
-                lineNumber = parser.getCurrentLineNumber() + 1;
+                lineNumber = records.getLineNumber();
             }
         } catch (QueryException e) {
             throw createError(e.getState(), lineNumber, String.valueOf(e.getMessage()));
@@ -56,6 +46,22 @@ record CopyParser(CopyOptions options, List<Column> columns, String subject) {
 
     QueryException createError(SqlState state, long lineNumber, String cause) {
         return new QueryException(state, "%s: line %d: %s".formatted(subject, lineNumber, cause));
+    }
+
+    /** Returns true for a blank line or a spreadsheet's row of empty cells, unless {@code COPY TO} can write a row that way. */
+    private boolean isPadding(List<@Nullable String> fields) {
+        if (CopyLayout.countFields(fields) > 0) {
+            return false;
+        }
+        if (fields.stream().allMatch(Objects::isNull)) {
+            return fields.isEmpty() || options.nullText().isEmpty();
+        }
+        long textColumnCount = columns.stream()
+                .filter(column -> column.type().kind() == TypeKind.VARCHAR)
+                .count();
+        return fields.size() < columns.size()
+                || textColumnCount == 0
+                || (textColumnCount < columns.size() && fields.stream().allMatch(""::equals));
     }
 
     /** Spreadsheets of many regions save CSV with semicolons. A header with the column names leaves no doubt about that. */
