@@ -35,6 +35,15 @@ class RegistryClientTest {
                 .isEqualTo("SELL");
     }
 
+    @ParameterizedTest
+    @CsvSource({"500", "503", "408", "429"})
+    void triesTheNextUrlAfterAServerError(int status) {
+        SchemaHistory history = resolveSchema(request ->
+                request.url().endsWith("1") ? createResponse(status, "{}") : createResponse(200, "{'schema':'`int`'}"));
+
+        assertThat(history.schemas()).containsKey(7);
+    }
+
     @Test
     void reportsSchemaAsMissingBelowEndOffset() {
         SchemaHistory history = resolveSchema(_ -> createResponse(404, "{'error_code':40403}"));

@@ -148,15 +148,21 @@ public final class RegistryClient {
                         requireField(path, response, "id").path("id").asInt());
     }
 
-    /** Tries the URLs from {@code urlIndex} on, until one answers. */
+    /** Tries the URLs from {@code urlIndex} on, until one gives an answer that does not report its own failure. */
     private CompletableFuture<RegistryTransport.Response> sendRequest(
             int urlIndex, String path, @Nullable String body) {
-        return transport
-                .sendRequest(new RegistryTransport.Request(urls.get(urlIndex), properties, path, body))
-                .exceptionallyCompose(failure -> urlIndex + 1 < urls.size()
-                        ? sendRequest(urlIndex + 1, path, body)
-                        : CompletableFuture.failedFuture(
-                                createError("cannot be reached: " + Scope.unwrapFailure(failure))));
+        CompletableFuture<RegistryTransport.Response> attempt =
+                transport.sendRequest(new RegistryTransport.Request(urls.get(urlIndex), properties, path, body));
+        if (urlIndex + 1 == urls.size()) {
+            return attempt.exceptionallyCompose(failure ->
+                    CompletableFuture.failedFuture(createError("cannot be reached: " + Scope.unwrapFailure(failure))));
+        }
+        return attempt.handle((response, failure) -> failure != null || isServerFailure(response.status()))
+                .thenCompose(failed -> failed ? sendRequest(urlIndex + 1, path, body) : attempt);
+    }
+
+    private static boolean isServerFailure(int status) {
+        return status >= 500 || status == 408 || status == 429;
     }
 
     /** Returns the body of a successful response that has the field {@code name}. */
