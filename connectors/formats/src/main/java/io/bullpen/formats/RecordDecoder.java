@@ -33,8 +33,9 @@ public final class RecordDecoder {
     private final StreamTable table;
     private final SchemaHistory history;
     private final boolean legacy;
+    private final boolean hasWriterSchema;
 
-    /** Decodes the records that keep the rules of release 0.1.0. */
+    /** Decodes the records that keep the rules of an earlier release: 0.2.0 with a writer schema, and otherwise 0.1.0. */
     private @Nullable RecordDecoder legacyDecoder;
 
     /** Decodes the columns that the table had before {@link #addition}. */
@@ -57,8 +58,9 @@ public final class RecordDecoder {
         this.table = table;
         this.history = history;
         this.legacy = legacy;
+        hasWriterSchema = table.hasWriterSchema();
         List<FieldReader> readers = RowDecoder.createReaders(
-                table.columns(), table.timestampUnitNanos(), index -> legacy && history.isOriginalColumn(index));
+                table.columns(), table.timestampUnitNanos(), index -> legacy && !hasWriterSchema && history.isOriginalColumn(index));
         List<MetadataReader> metadataReaders = new ArrayList<>();
         for (int index = 0; index < readers.size(); index++) {
             if (table.sources().get(index) instanceof ColumnSource.Metadata source) {
@@ -70,7 +72,7 @@ public final class RecordDecoder {
         metadata = metadataReaders.toArray(MetadataReader[]::new);
         rowNumberIndex = table.sources().indexOf(new ColumnSource.RowNumber());
         rows = RowDecoder.create(
-                table, history, readers, parser -> metadata.length == 0 ? parser : addMetadata(parser));
+                table, legacy ? history.withLenientEnd(null) : history, readers, parser -> metadata.length == 0 ? parser : addMetadata(parser));
         lastRows = rows;
         addition = history.additions().reversed().stream()
                 .filter(each -> each.firstIndex() < readers.size())
@@ -84,7 +86,7 @@ public final class RecordDecoder {
      * {@link RowDecoder#decodeRows} does. Returns their number, and leaves the cursor where it was.
      */
     public int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
-        if (!legacy && history.isLegacyRecord(partition, record.getOffset())) {
+        if (!legacy && hasEarlierRules(partition, record.getOffset())) {
             return decodeLegacyRecords(partition, record, maxCount, columns, firstRow);
         }
         lastRows = rows;
@@ -102,6 +104,10 @@ public final class RecordDecoder {
         return validCount > 0 ? validCount : decodeEarlierColumns(partition, record, columns, firstRow);
     }
 
+    private boolean hasEarlierRules(int partition, long offset) {
+        return hasWriterSchema ? history.isLenientRecord(partition, offset) : history.isLegacyRecord(partition, offset);
+    }
+
     private int decodeLegacyRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
         if (legacyDecoder == null) {
             legacyDecoder = new RecordDecoder(table, history, /* legacy= */ true);
@@ -110,7 +116,7 @@ public final class RecordDecoder {
         int legacyCount = 1;
         for (int index = 1; index < values.getCount(); index++) {
             record.advance();
-            legacyCount += history.isLegacyRecord(partition, record.getOffset()) ? 1 : 0;
+            legacyCount += hasEarlierRules(partition, record.getOffset()) ? 1 : 0;
         }
         record.rewind(values.getCount() - 1);
         int count = legacyDecoder.decodeRecords(partition, record, legacyCount, columns, firstRow);

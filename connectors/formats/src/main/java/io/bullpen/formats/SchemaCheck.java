@@ -1,5 +1,7 @@
 package io.bullpen.formats;
 
+import java.util.function.BiFunction;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -12,6 +14,27 @@ import java.util.List;
 public final class SchemaCheck {
     private final List<String> problems = new ArrayList<>();
     private boolean usesTimestampUnit;
+
+    /**
+     * Returns the parser that {@code resolver} creates for the schema in the option {@code optionName}, and fails on a mismatch. The
+     * resolver's second argument selects the lenient rules. A table that was created under them only has to match under them.
+     */
+    public static RecordParser resolveDeclaredSchema(
+            StreamTable table,
+            SchemaHistory history,
+            String optionName,
+            BiFunction<SchemaCheck, Boolean, RecordParser> resolver) {
+        SchemaCheck check = new SchemaCheck();
+        RecordParser parser = resolver.apply(check, false);
+        if (!List.of().equals(history.lenientEndOffsets())) {
+            SchemaCheck lenientCheck = new SchemaCheck();
+            RecordParser lenientParser = resolver.apply(lenientCheck, true);
+            parser = history.isLenient() ? lenientParser : parser;
+            check = check.problems.isEmpty() ? check : lenientCheck;
+        }
+        check.requireMatch(table, optionName);
+        return parser;
+    }
 
     /** Returns true if a value of {@code kind} can fill {@code selection}, which will then read one. */
     public boolean acceptsScalar(ScalarKind kind, Selection selection) {
@@ -45,7 +68,7 @@ public final class SchemaCheck {
     }
 
     /** Fails unless the schema in the option {@code optionName} suits the columns and options of {@code table}. */
-    public void requireMatch(StreamTable table, String optionName) {
+    private void requireMatch(StreamTable table, String optionName) {
         if (table.timestampUnitNanos() != null && !usesTimestampUnit) {
             problems.add("each timestamp field states its unit, so remove 'timestamp-unit'");
         }

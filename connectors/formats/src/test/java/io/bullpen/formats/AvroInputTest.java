@@ -1,5 +1,7 @@
 package io.bullpen.formats;
 
+import io.bullpen.plan.table.SchemaHistory;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +95,60 @@ class AvroInputTest {
                             .decodeToText(millis))
                     .isEqualTo("2025-02-19T21:20:00.250Z");
         }
+    }
+
+    /** The byte 0x32 is both the unscaled value 50 and the digit 2. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            {'type':'bytes','logicalType':'decimal','precision':2,'scale':4}                      => 0232 => 0.0050
+            {'type':'bytes','logicalType':'decimal','scale':'3'}                                  => 0232 => 0.0500
+            {'type':'bytes','logicalType':'decimal','precision':5,'scale':-2}                     => 0232 => 5000.0000
+            {'type':'bytes','logicalType':'decimal'}                                              => 0232 => 50.0000
+            {'type':'fixed','name':'F','size':1,'logicalType':'decimal','precision':9,'scale':1}  => 32   => 5.0000
+            'bytes'                                                                               => 0232 => 2.0000
+            """)
+    void readsDecimalWhateverItsPrecision(String type, String hex, String expected) {
+        DecoderComparison comparison = declareTable("v DECIMAL(9, 4)", createRecord("R", "v: " + type), "");
+
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex(hex))).isEqualTo(expected);
+        comparison.compareMutations(List.of(HexFormat.of().parseHex(hex)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'bytes','logicalType':'decimal','precision':9,'scale':'four'}",
+                "{'type':'bytes','logicalType':'big-decimal'}",
+                "{'type':'bytes','connect.name':'org.apache.kafka.connect.data.Decimal'}",
+                "'bytes','logicalType':'decimal','precision':9,'scale':4"
+            })
+    void neverReadsAnnotatedBytesAsText(String type) {
+        String schema = createRecord("R", "v: " + type).replace('\'', '"');
+        var comparison = new DecoderComparison(
+                DecoderComparison.parseTable(
+                        "v DECIMAL(9, 4)", "'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost'"),
+                SchemaHistory.ofSchema(7, new SchemaHistory.WriterSchema("AVRO", schema)));
+
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070232")))
+                .contains("expected DECIMAL(9, 4), found Avro");
+    }
+
+    @Test
+    void readsArraysOfItemsWithoutBytes() {
+        String schema = createRecord("R", """
+                id: 'int'
+                marks: {'type':'array','items':{'type':'record','name':'Mark','fields':[]}}
+                gaps: {'type':'array','items':'null'}
+                """);
+        byte[] record = encodeValue(schema, "{'id':1,'marks':[{},{},{},{},{}],'gaps':[null,null,null]}");
+        byte[] hugeCount = HexFormat.of().parseHex("02" + "feffffffffffffff7f00" + "00");
+
+        assertThat(declareTable("id INT", schema, "").decodeToText(record)).isEqualTo("1");
+        assertThat(declareTable("id INT, x INT PATH '$.marks[3].x'", schema, "").decodeToText(hugeCount))
+                .isEqualTo("1|null");
+        DecoderComparison comparison = declareTable("gaps ARRAY<INT>", schema, "");
+        assertThat(comparison.decodeToText(record)).isEqualTo("3|null;3|null;3|null");
+        comparison.compareMutations(List.of(record, hugeCount));
     }
 
     @Test

@@ -132,6 +132,73 @@ class ProtobufInputTest {
                 .hasMessageContaining("--descriptor_set_out");
     }
 
+    @Test
+    void readsStandardTypesWhoseFilesTheRegistryOmits() throws Exception {
+        DecoderComparison comparison = declareRegistryTable(
+                "price ROW<currency_code VARCHAR, units BIGINT>, age ROW<seconds INT>, fee DECIMAL(9, 2) PATH '$.fee.value'",
+                """
+                dependency: ['google/type/money.proto', 'google/protobuf/duration.proto', 'google/type/decimal.proto']
+                message_type { name: 'Order'
+                  field { name: 'price' number: 1 type: TYPE_MESSAGE type_name: '.google.type.Money' }
+                  field { name: 'age' number: 2 type_name: 'google.protobuf.Duration' }
+                  field { name: 'fee' number: 3 type: TYPE_MESSAGE type_name: '.google.type.Decimal' } }""");
+        byte[] record = HexFormat.of().parseHex("000000000700" + "0a070a03555344100c" + "12020805" + "1a050a03312e35");
+
+        assertThat(comparison.decodeToText(record)).isEqualTo("USD|12|5|1.50");
+        comparison.compareMutations(List.of(record));
+    }
+
+    @Test
+    void readsStandardEnumWhoseFileTheRegistryOmits() throws Exception {
+        DecoderComparison comparison = declareRegistryTable("weekday VARCHAR", """
+                dependency: 'google/type/dayofweek.proto'
+                message_type { name: 'Order'
+                  field { name: 'weekday' number: 1 type: TYPE_ENUM type_name: '.google.type.DayOfWeek' } }""");
+
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("0000000007000802"))).isEqualTo("TUESDAY");
+    }
+
+    @Test
+    void rejectsRecordOnlyIfAColumnReadsAnUndefinedType() throws Exception {
+        String file = """
+                dependency: 'google/other/amount.proto'
+                message_type { name: 'Order'
+                  field { name: 'price' number: 1 type: TYPE_MESSAGE type_name: '.google.other.Amount' }
+                  field { name: 'unit' number: 3 type: TYPE_ENUM type_name: '.google.other.Unit' }
+                  field { name: 'id' number: 2 type: TYPE_INT32 } }""";
+        byte[] record = HexFormat.of().parseHex("000000000700" + "0a020805" + "1003");
+
+        assertThat(declareRegistryTable("price ROW<units INT>", file).decodeToText(record))
+                .contains("google.other.Amount, which the schema does not define");
+        assertThat(declareRegistryTable("unit VARCHAR", file).decodeToText(record)).contains("does not define");
+        assertThat(declareRegistryTable("id INT", file).decodeToText(record)).isEqualTo("3");
+    }
+
+    @Test
+    void rejectsMessageIndexOfAMapEntry() throws Exception {
+        DecoderComparison comparison = declareRegistryTable("id INT", """
+                message_type { name: 'Order'
+                  field { name: 'tags' number: 1 label: LABEL_REPEATED type: TYPE_MESSAGE type_name: 'TagsEntry' }
+                  nested_type { name: 'TagsEntry' options { map_entry: true }
+                    field { name: 'key' number: 1 type: TYPE_STRING } field { name: 'value' number: 2 type: TYPE_STRING } }
+                  nested_type { name: 'Leg' field { name: 'id' number: 1 type: TYPE_INT32 } } }""");
+
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070400020803"))).isEqualTo("3");
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070400000803")))
+                .contains("Order.TagsEntry, which is the entry type of a map");
+    }
+
+    private static DecoderComparison declareRegistryTable(String columns, String file) throws IOException {
+        FileDescriptorSet files = TextFormat.parse("file { syntax: 'proto3' " + file + "}", FileDescriptorSet.class);
+        return new DecoderComparison(
+                DecoderComparison.parseTable(
+                        columns, "'format' = 'protobuf-confluent', 'schema-registry-url' = 'http://localhost'"),
+                SchemaHistory.ofSchema(
+                        7,
+                        new SchemaHistory.WriterSchema(
+                                "PROTOBUF", Base64.getEncoder().encodeToString(files.toByteArray()))));
+    }
+
     private DecoderComparison declareTable(String columns) throws IOException {
         return declareTable(columns, FILES.toByteArray(), ", 'protobuf-message' = 'feed.Trade'");
     }

@@ -32,8 +32,8 @@ public final class AvroConfluentFormat extends ConfluentFormat {
     }
 
     @Override
-    protected RecordParser createBodyParser(String schema, Selection selection) {
-        return new AvroResolver(new SchemaCheck()).createParser(AvroSchemas.parseSchema(List.of(schema)), selection);
+    protected RecordParser createBodyParser(String schema, Selection selection, boolean lenient) {
+        return new AvroResolver(new SchemaCheck(), lenient).createParser(AvroSchemas.parseSchema(List.of(schema)), selection);
     }
 
     @Override

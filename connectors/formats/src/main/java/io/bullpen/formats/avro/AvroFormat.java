@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import org.apache.avro.Schema;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -45,11 +46,12 @@ public final class AvroFormat implements RecordFormat {
                     type -> EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type))
                             .applyOption(table.timestampUnitNanos()));
         }
-        SchemaCheck check = new SchemaCheck();
-        RecordParser parser =
-                new AvroResolver(check).createParser(AvroSchemas.parseSchema(List.of(declared)), selection);
-        check.requireMatch(table, FormatOptions.AVRO_SCHEMA);
-        return parser;
+        Schema schema = AvroSchemas.parseSchema(List.of(declared));
+        return SchemaCheck.resolveDeclaredSchema(
+                table,
+                history,
+                FormatOptions.AVRO_SCHEMA,
+                (check, lenient) -> new AvroResolver(check, lenient).createParser(schema, selection));
     }
 
     @Override

@@ -15,14 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 
 /** Matches a writer schema to the selected paths by name and type, and returns the steps that read its values. */
 final class AvroResolver {
     private final SchemaCheck check;
+    private final boolean lenient;
 
-    AvroResolver(SchemaCheck check) {
+    AvroResolver(SchemaCheck check, boolean lenient) {
+        this.lenient = lenient;
         this.check = check;
     }
 
@@ -30,7 +31,8 @@ final class AvroResolver {
         return new StepSequence(resolveValue(schema, selection, 0));
     }
 
-    private List<AvroStep> resolveValue(Schema schema, Selection selection, int depth) {
+    private List<AvroStep> resolveValue(Schema declared, Selection selection, int depth) {
+        Schema schema = lenient ? AvroSchemas.removeIgnoredAnnotation(declared) : declared;
         Schema.Type type = schema.getType();
         if (type == Schema.Type.NULL) {
             return List.of(new CompositeSteps.Absent(selection));
@@ -65,11 +67,12 @@ final class AvroResolver {
             case Selection.EachElement(ArrayReader array, Selection element)
             when type == Schema.Type.ARRAY ->
                 List.of(new CompositeSteps.EachElement(
-                        array, resolveValue(schema.getElementType(), element, depth + 1)));
+                        array,
+                        resolveValue(schema.getElementType(), element, depth + 1),
+                        new SkipStep(schema.getElementType(), depth + 1, lenient).isEmpty()));
             default -> {
-                LogicalType logicalType = schema.getLogicalType();
                 yield rejectValue(selection.createTypeError(
-                        "Avro " + (logicalType == null ? type.getName() : logicalType.getName())));
+                        "Avro " + Objects.requireNonNullElse(AvroSchemas.findAnnotation(schema), type.getName())));
             }
         };
     }
@@ -84,7 +87,7 @@ final class AvroResolver {
         List<SchemaCheck> alternatives = new ArrayList<>();
         for (Schema type : types) {
             SchemaCheck alternative = new SchemaCheck();
-            branches.add(new AvroResolver(alternative).resolveValue(type, selection, depth));
+            branches.add(new AvroResolver(alternative, lenient).resolveValue(type, selection, depth));
             if (type.getType() != Schema.Type.NULL) {
                 alternatives.add(alternative);
             }
@@ -113,7 +116,7 @@ final class AvroResolver {
             } else {
                 readsByField
                         .computeIfAbsent(field.name(), _ -> new ArrayList<>())
-                        .add(resolveValue(field.schema(), member.selection(), depth));
+                        .add(resolveField(field, member.selection(), depth));
             }
         }
         for (Schema.Field field : fields) {
@@ -123,10 +126,22 @@ final class AvroResolver {
         return StepSequence.joinFields(steps);
     }
 
+    /** An annotation on a field, instead of on its type, has no defined meaning, but shows that the bytes are not text. */
+    private List<AvroStep> resolveField(Schema.Field field, Selection selection, int depth) {
+        Schema schema = field.schema();
+        String annotation = lenient ? null : AvroSchemas.findAnnotation(field);
+        boolean hasPlainBytes = (schema.isUnion() ? schema.getTypes() : List.of(schema))
+                .stream().anyMatch(type -> AvroSchemas.isBinary(type) && AvroSchemas.findAnnotation(type) == null);
+        return annotation != null && hasPlainBytes
+                ? rejectValue(selection.createTypeError(
+                        "Avro bytes whose field, instead of its type, is annotated as " + annotation))
+                : resolveValue(schema, selection, depth);
+    }
+
     private List<AvroStep> resolveItem(Schema schema, PathStep step, Selection selection, int depth) {
         return List.of(new CompositeSteps.OneItem(
                 step,
-                new SkipStep(schema, depth),
+                new SkipStep(schema, depth, lenient),
                 resolveValue(schema, selection, depth),
                 new CompositeSteps.Absent(selection)));
     }
@@ -143,10 +158,10 @@ final class AvroResolver {
         return StepSequence.joinFields(steps);
     }
 
-    private static List<AvroStep> skipValue(Schema schema, int depth) {
+    private List<AvroStep> skipValue(Schema schema, int depth) {
         int valueBranch = schema.isUnion() ? findValueBranch(schema.getTypes()) : -1;
         return valueBranch < 0
-                ? List.of(new SkipStep(schema, depth))
+                ? List.of(new SkipStep(schema, depth, lenient))
                 : PresenceStep.guardSteps(
                         valueBranch, List.of(), skipValue(schema.getTypes().get(valueBranch), depth));
     }

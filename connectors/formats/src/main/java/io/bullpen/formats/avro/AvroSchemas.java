@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import org.apache.avro.JsonProperties;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -61,15 +62,50 @@ final class AvroSchemas {
         };
     }
 
-    /** Returns null unless {@code schema} is a scalar. */
+    /**
+     * Returns the scale of a decimal schema, or null for any other. The library ignores a decimal whose precision is absent or
+     * below its scale, as connectors write for databases that allow it, but the scale alone determines the value.
+     */
+    static @Nullable Integer findDecimalScale(Schema schema) {
+        String scale = Objects.toString(schema.getObjectProp("scale"), "0");
+        return isBinary(schema) && "decimal".equals(findAnnotation(schema)) && scale.matches("-?\\d{1,9}")
+                ? Integer.valueOf(scale)
+                : null;
+    }
+
+    /** Returns the name of the logical type in Avro or in Kafka Connect, even if the library ignores it. */
+    static @Nullable String findAnnotation(JsonProperties properties) {
+        String name = properties.getProp(LogicalType.LOGICAL_TYPE_PROP);
+        return name != null ? name : properties.getProp("connect.name");
+    }
+
+    static boolean isBinary(Schema schema) {
+        return schema.getType() == Schema.Type.BYTES || schema.getType() == Schema.Type.FIXED;
+    }
+
+    /** Removes each annotation of a binary schema, except a decimal that the library accepts. */
+    static Schema removeIgnoredAnnotation(Schema schema) {
+        if (!isBinary(schema) || schema.getLogicalType() instanceof LogicalTypes.Decimal) {
+            return schema;
+        }
+        return schema.getType() == Schema.Type.BYTES
+                ? Schema.create(Schema.Type.BYTES)
+                : Schema.createFixed("Unannotated", null, null, schema.getFixedSize());
+    }
+
+    /** Returns null unless {@code schema} is a scalar with a known meaning. */
     static @Nullable ScalarKind findScalarKind(Schema schema) {
         return switch (schema.getType()) {
             case BOOLEAN -> ScalarKind.BOOLEAN;
             case INT, LONG -> findUnitNanos(schema) == null ? ScalarKind.INTEGER : ScalarKind.TIMESTAMP;
             case FLOAT, DOUBLE -> ScalarKind.FLOATING_POINT;
             case STRING, ENUM -> ScalarKind.TEXT;
-            case BYTES, FIXED ->
-                schema.getLogicalType() instanceof LogicalTypes.Decimal ? ScalarKind.DECIMAL : ScalarKind.TEXT;
+            case BYTES, FIXED -> {
+                if (findAnnotation(schema) == null) {
+                    yield ScalarKind.TEXT;
+                }
+                yield findDecimalScale(schema) == null ? null : ScalarKind.DECIMAL;
+            }
             case RECORD, ARRAY, MAP, UNION, NULL -> null;
         };
     }

@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.formats.ArrayReader;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
@@ -74,15 +75,17 @@ public final class CompositeSteps {
     public static final class EachElement extends AvroStep {
         private final ArrayReader array;
         private final StepSequence element;
+        private final boolean emptyElements;
 
-        EachElement(ArrayReader array, List<AvroStep> element) {
+        EachElement(ArrayReader array, List<AvroStep> element, boolean emptyElements) {
+            this.emptyElements = emptyElements;
             this.array = array;
             this.element = new StepSequence(element);
         }
 
         public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
             array.beginArray(row);
-            BlockCursor items = new BlockCursor(index);
+            BlockCursor items = new BlockCursor(index, emptyElements, StreamTable.MAX_ARRAY_LENGTH + 1L);
             while (items.findItem(source, end)) {
                 items.index = element.readValue(source, items.index, end, array.addElement(row));
             }
@@ -108,7 +111,7 @@ public final class CompositeSteps {
         }
 
         public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
-            BlockCursor items = new BlockCursor(index);
+            BlockCursor items = new BlockCursor(index, key == null && otherItem.isEmpty(), itemIndex + 1L);
             int itemStart = -1;
             for (int i = 0; items.findItem(source, end); i++) {
                 boolean selected = i == itemIndex;

@@ -9,7 +9,6 @@ import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
 import java.nio.charset.StandardCharsets;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 
 /** Reads an Avro scalar into a column. The usual pairs of types have a method that tests neither type. */
@@ -17,6 +16,7 @@ public final class ScalarStep extends AvroStep {
     private final Schema schema;
     private final FieldReader reader;
     private final EpochUnit unit;
+    private final boolean decimal;
     private final int scale;
     private final byte[][] symbols;
 
@@ -25,7 +25,9 @@ public final class ScalarStep extends AvroStep {
         this.schema = schema;
         this.reader = reader;
         this.unit = unit;
-        scale = schema.getLogicalType() instanceof LogicalTypes.Decimal decimal ? decimal.getScale() : -1;
+        Integer decimalScale = AvroSchemas.findDecimalScale(schema);
+        decimal = decimalScale != null;
+        scale = decimalScale == null ? -1 : decimalScale;
         symbols = schema.getType() == Schema.Type.ENUM
                 ? schema.getEnumSymbols().stream()
                         .map(symbol -> symbol.getBytes(StandardCharsets.UTF_8))
@@ -148,7 +150,7 @@ public final class ScalarStep extends AvroStep {
     }
 
     private void storeBytes(byte[] source, int start, int end, int row) throws InvalidRecordException {
-        if (scale < 0) {
+        if (!decimal) {
             reader.storeText(source, start, end, row);
         } else {
             reader.storeDecimalBytes(source, start, end, scale, row);

@@ -1,5 +1,6 @@
 package io.bullpen.formats.avro;
 
+import java.util.IdentityHashMap;
 import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 import io.bullpen.formats.InvalidRecordException;
@@ -13,9 +14,12 @@ public final class SkipStep extends AvroStep {
 
     private final Schema schema;
     private final int depth;
+    private final boolean lenient;
+    private final IdentityHashMap<Schema, Boolean> emptinessByRecord = new IdentityHashMap<>();
 
     /** {@code depth} records, arrays and maps enclose the value. */
-    SkipStep(Schema schema, int depth) {
+    SkipStep(Schema schema, int depth, boolean lenient) {
+        this.lenient = lenient;
         this.schema = schema;
         this.depth = depth;
     }
@@ -45,6 +49,31 @@ public final class SkipStep extends AvroStep {
 
     public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return skipValue(schema, source, index, end, depth);
+    }
+
+    /** Returns true if the value has no bytes, which the lenient rules never assume. */
+    boolean isEmpty() {
+        return isEmpty(schema);
+    }
+
+    private boolean isEmpty(Schema type) {
+        return !lenient
+                && switch (type.getType()) {
+                    case NULL -> true;
+                    case FIXED -> type.getFixedSize() == 0;
+                    case RECORD -> isEmptyRecord(type);
+                    default -> false;
+                };
+    }
+
+    private boolean isEmptyRecord(Schema record) {
+        // The provisional entry ends the recursion of a record that contains itself.
+        Boolean empty = emptinessByRecord.putIfAbsent(record, false);
+        if (empty == null) {
+            empty = record.getFields().stream().allMatch(field -> isEmpty(field.schema()));
+            emptinessByRecord.put(record, empty);
+        }
+        return empty;
     }
 
     private int skipValue(Schema type, byte[] source, int index, int end, int level) throws InvalidRecordException {
@@ -77,7 +106,7 @@ public final class SkipStep extends AvroStep {
     }
 
     private int skipItems(Schema type, byte[] source, int index, int end, int level) throws InvalidRecordException {
-        BlockCursor items = new BlockCursor(index);
+        BlockCursor items = new BlockCursor(index, type.getType() == Schema.Type.ARRAY && isEmpty(type.getElementType()), 0);
         while (items.findItem(source, end)) {
             items.index = type.getType() == Schema.Type.ARRAY
                     ? skipValue(type.getElementType(), source, items.index, end, level)

@@ -52,7 +52,7 @@ public abstract class ConfluentFormat implements RecordFormat {
     /** Returns what follows the path of a request for a schema. */
     protected abstract String getSchemaQuery();
 
-    protected abstract RecordParser createBodyParser(String schema, Selection selection);
+    protected abstract RecordParser createBodyParser(String schema, Selection selection, boolean lenient);
 
     protected abstract FieldType describeBody(String schema, ByteSlice body) throws InvalidRecordException;
 
@@ -63,7 +63,7 @@ public abstract class ConfluentFormat implements RecordFormat {
             int id = readSchemaId(source, start, end);
             RecordParser parser = parsers.get(id);
             if (parser == null) {
-                parser = createBodyParser(getSchema(history, id), selection);
+                parser = createBodyParser(getSchema(history, id), selection, history.isLenient());
                 parsers.put(id, parser);
             }
             parser.parseRecord(source, start + ID_END, end, row);

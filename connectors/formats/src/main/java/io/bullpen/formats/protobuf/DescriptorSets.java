@@ -1,5 +1,7 @@
 package io.bullpen.formats.protobuf;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -24,8 +26,23 @@ final class DescriptorSets {
         return Base64.getEncoder().encodeToString(compact.build().toByteArray());
     }
 
-    /** Returns the files, each after those that it imports. A type from an omitted file has a name but no fields. */
+    /** Returns the files, each after those that it imports. A type from an omitted file that is not standard is a placeholder. */
     static List<FileDescriptor> parseSet(String text) {
+        return linkFiles(text, StandardFiles.ALL);
+    }
+
+    /** By the {@code lenient} rules, a standard type is a placeholder too. They decided no record of a set that is then invalid. */
+    static List<FileDescriptor> parseSet(String text, boolean lenient) {
+        try {
+            return lenient ? linkFiles(text, List.of()) : parseSet(text);
+        } catch (QueryException _) {
+            return parseSet(text);
+        }
+    }
+
+    private static List<FileDescriptor> linkFiles(String text, List<FileDescriptor> defaultFiles) {
+        Map<String, FileDescriptor> defaultsByName =
+                defaultFiles.stream().collect(Collectors.toMap(FileDescriptor::getName, file -> file));
         SequencedMap<String, FileDescriptor> files = new LinkedHashMap<>();
         try {
             for (FileDescriptorProto file : FileDescriptorSet.parseFrom(
@@ -37,7 +54,7 @@ final class DescriptorSets {
                     }
                 }
                 FileDescriptor[] imports = file.getDependencyList().stream()
-                        .map(files::get)
+                        .map(name -> files.getOrDefault(name, defaultsByName.get(name)))
                         .filter(Objects::nonNull)
                         .toArray(FileDescriptor[]::new);
                 files.put(file.getName(), FileDescriptor.buildFrom(file, imports, true));

@@ -71,15 +71,20 @@ public final class ProtobufConfluentFormat extends ConfluentFormat {
     }
 
     @Override
-    protected RecordParser createBodyParser(String schema, Selection selection) {
-        List<Descriptor> types = DescriptorSets.parseSet(schema).getLast().getMessageTypes();
+    protected RecordParser createBodyParser(String schema, Selection selection, boolean lenient) {
+        List<Descriptor> types = DescriptorSets.parseSet(schema, lenient).getLast().getMessageTypes();
         IdentityHashMap<Descriptor, RecordParser> parsers = new IdentityHashMap<>();
         Function<Descriptor, RecordParser> parserFactory =
-                message -> new ProtobufResolver(new SchemaCheck()).createParser(message, selection);
+                message -> new ProtobufResolver(new SchemaCheck(), lenient).createParser(message, selection);
         WireCursor path = new WireCursor();
         return (source, start, end, row) -> {
             path.openRange(source, WireCursor.toRange(start, end));
-            parsers.computeIfAbsent(readMessageType(path, types), parserFactory)
+            Descriptor message = readMessageType(path, types);
+            if (message.getOptions().getMapEntry() && !lenient) {
+                throw new InvalidRecordException("the message index selects %s, which is the entry type of a map"
+                        .formatted(message.getFullName()));
+            }
+            parsers.computeIfAbsent(message, parserFactory)
                     .parseRecord(source, path.getIndex(), end, row);
         };
     }

@@ -35,6 +35,9 @@ final class ProtobufFieldTypes {
     }
 
     private static FieldType describeValue(FieldDescriptor field, List<String> enclosing) {
+        if (WellKnownTypes.hasUndefinedType(field)) {
+            return new FieldType.Unsupported();
+        }
         return switch (field.getType()) {
             case BOOL -> new FieldType.Scalar(SqlType.BOOLEAN);
             case INT32, SINT32, SFIXED32 -> new FieldType.Scalar(SqlType.INT);

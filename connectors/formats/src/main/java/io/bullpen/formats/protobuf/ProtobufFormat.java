@@ -58,22 +58,24 @@ public final class ProtobufFormat implements RecordFormat {
 
     @Override
     public RecordParser createParser(StreamTable table, SchemaHistory history, Selection selection) {
-        SchemaCheck check = new SchemaCheck();
-        RecordParser parser = new ProtobufResolver(check).createParser(findMessage(table, history), selection);
-        check.requireMatch(table, FormatOptions.PROTOBUF_DESCRIPTOR_FILE);
-        return parser;
+        return SchemaCheck.resolveDeclaredSchema(
+                table,
+                history,
+                FormatOptions.PROTOBUF_DESCRIPTOR_FILE,
+                (check, lenient) -> new ProtobufResolver(check, lenient)
+                        .createParser(findMessage(table, history, lenient), selection));
     }
 
     @Override
     public FieldType describeSchema(StreamTable table, SchemaHistory history, ByteSlice sampleValue) {
-        return ProtobufFieldTypes.describeMessage(findMessage(table, history), List.of());
+        return ProtobufFieldTypes.describeMessage(findMessage(table, history, /* lenient= */ false), List.of());
     }
 
     @Override
     public RecordParser createResultParser(List<FieldReader> readers) {
         Descriptor message = ResultMessages.createDescriptor(
                 readers.stream().map(FieldReader::getColumn).toList());
-        return new ProtobufResolver(new SchemaCheck())
+        return new ProtobufResolver(new SchemaCheck(), /* lenient= */ false)
                 .createParser(
                         message,
                         new Selection.Members(message.getFields().stream()
@@ -94,10 +96,10 @@ public final class ProtobufFormat implements RecordFormat {
     }
 
     /** Returns the type that {@code 'protobuf-message'} names, or else the only one of the last file. */
-    private static Descriptor findMessage(StreamTable table, SchemaHistory history) {
+    private static Descriptor findMessage(StreamTable table, SchemaHistory history, boolean lenient) {
         List<FileDescriptor> files =
                 DescriptorSets.parseSet(Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
-                        .text());
+                        .text(), lenient);
         List<Descriptor> ownTypes =
                 files.isEmpty() ? List.of() : files.getLast().getMessageTypes();
         String name = table.options().get(FormatOptions.PROTOBUF_MESSAGE);

@@ -20,15 +20,17 @@ final class ProtobufResolver {
     private static final int MAX_ORDERED_FIELDS = 64;
 
     private final SchemaCheck check;
+    private final boolean lenient;
 
     /** True if the readers may fail on a valid message whose fields are repeated or out of order. */
     private final boolean assumesOrder;
 
-    ProtobufResolver(SchemaCheck check) {
-        this(check, false);
+    ProtobufResolver(SchemaCheck check, boolean lenient) {
+        this(check, lenient, false);
     }
 
-    private ProtobufResolver(SchemaCheck check, boolean assumesOrder) {
+    private ProtobufResolver(SchemaCheck check, boolean lenient, boolean assumesOrder) {
+        this.lenient = lenient;
         this.check = check;
         this.assumesOrder = assumesOrder;
     }
@@ -36,7 +38,7 @@ final class ProtobufResolver {
     /** Serializers write fields in order, so the parser first tries generated code that relies on that. */
     RecordParser createParser(Descriptor message, Selection selection) {
         WireValueReader general = resolveMessage(message, selection);
-        WireValueReader ordered = new ProtobufResolver(new SchemaCheck(), true).resolveMessage(message, selection);
+        WireValueReader ordered = new ProtobufResolver(new SchemaCheck(), lenient, true).resolveMessage(message, selection);
         FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
         return (source, start, end, row) -> {
             try {
@@ -81,6 +83,11 @@ final class ProtobufResolver {
                 check.addMissingField(
                         member, fields.stream().map(FieldDescriptor::getName).toList());
                 otherFields.add(storeNulls(member.selection()));
+            } else if (!lenient && WellKnownTypes.hasUndefinedType(field)) {
+                // A descriptor need not tell a message from an enum, so not even the presence of the field is known.
+                return rejectValue(member.selection()
+                        .createTypeError("Protobuf type %s, which the schema does not define"
+                                .formatted(field.toProto().getTypeName())));
             } else if (field.isRepeated()) {
                 hasRepeatedField = true;
                 otherFields.addAll(resolveRepeated(field, member.selection()));

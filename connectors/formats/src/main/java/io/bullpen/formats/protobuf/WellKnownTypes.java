@@ -35,6 +35,17 @@ final class WellKnownTypes {
         return wrapper != null && wrapper.getFullName().equals(getName(message)) ? wrapper.findFieldByNumber(1) : null;
     }
 
+    /** Returns true if the type of {@code field} is neither defined nor known by its name. */
+    static boolean hasUndefinedType(FieldDescriptor field) {
+        if (field.getType() == FieldDescriptor.Type.ENUM) {
+            return field.getEnumType().isPlaceholder();
+        }
+        return field.getType() == FieldDescriptor.Type.MESSAGE
+                && field.getMessageType().isPlaceholder()
+                && findScalarKind(field.getMessageType()) == null
+                && findWrappedField(field.getMessageType()) == null;
+    }
+
     static @Nullable ScalarKind findScalarKind(Descriptor message) {
         return switch (getName(message)) {
             case TIMESTAMP, DATE -> ScalarKind.TIMESTAMP;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param additions in the order of their statements
  * @param legacyEndOffsets by partition, the end of the records that release 0.1.0 may have read, and which therefore keep its
  *     rules. It is null, and all records keep them, from the upgrade until the coordinator has recorded it.
+ * @param lenientEndOffsets the same for release 0.2.0, which resolved writer schemas by <em>lenient</em> rules: it read an
+ *     undefined Protobuf type as one without fields, and Avro bytes with an invalid annotation as text. It applies only to a table
+ *     that {@link StreamTable#hasWriterSchema has a writer schema}.
  */
 public record SchemaHistory(
         @Stored(value = "schemas", defaultJson = "{}") SortedMap<Integer, WriterSchema> schemas,
@@ -27,12 +30,15 @@ public record SchemaHistory(
         @Stored(value = "additions", defaultJson = "[]") List<ColumnAddition> additions,
 
         @Stored(value = "legacyEndOffsets", defaultJson = "[]") @Nullable
-        List<Long> legacyEndOffsets) {
+        List<Long> legacyEndOffsets,
+
+        @Stored(value = "lenientEndOffsets", defaultJson = "null") @Nullable
+        List<Long> lenientEndOffsets) {
     /** The history of a stream that release 0.1.0 stored. */
     public static final String LEGACY_JSON = "{\"legacyEndOffsets\":null}";
 
     public static final SchemaHistory EMPTY =
-            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of());
+            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of());
     public static final int FILE_SCHEMA_ID = 0;
 
     /**
@@ -60,24 +66,41 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofSchema(int id, WriterSchema schema) {
-        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of());
+        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
-        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of());
     }
 
     public static SchemaHistory ofLegacyEnd(List<Long> endOffsets) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets);
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets, List.of());
+    }
+
+    /** Null for {@code endOffsets} gives all records the lenient rules. */
+    public SchemaHistory withLenientEnd(@Nullable List<Long> endOffsets) {
+        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets);
+    }
+
+    /** Returns true if all records have the lenient rules. */
+    public boolean isLenient() {
+        return lenientEndOffsets == null;
+    }
+
+    public boolean isLenientRecord(int partition, long offset) {
+        return isBelow(lenientEndOffsets, partition, offset);
     }
 
     public boolean isLegacyRecord(int partition, long offset) {
-        return legacyEndOffsets == null
-                || (partition < legacyEndOffsets.size() && offset < legacyEndOffsets.get(partition));
+        return isBelow(legacyEndOffsets, partition, offset);
+    }
+
+    private static boolean isBelow(@Nullable List<Long> endOffsets, int partition, long offset) {
+        return endOffsets == null || (partition < endOffsets.size() && offset < endOffsets.get(partition));
     }
 
     /** Returns true if the table has had the column at {@code index} since its creation. */
@@ -112,12 +135,13 @@ public record SchemaHistory(
                                 later.missingSchemas.stream())
                         .toList(),
                 Stream.concat(additions.stream(), later.additions.stream()).toList(),
-                List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets);
+                List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets,
+                List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets);
     }
 
     /** Returns the part that holds for any topic. */
     public SchemaHistory withoutOffsets() {
-        return new SchemaHistory(schemas, List.of(), List.of(), List.of());
+        return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Omits the missing schemas of the records below {@code startOffsets}, which nobody can read again. */
@@ -128,6 +152,7 @@ public record SchemaHistory(
                         .filter(missing -> missing.endOffset() > startOffsets.get(missing.partition()))
                         .toList(),
                 additions,
-                legacyEndOffsets);
+                legacyEndOffsets,
+                lenientEndOffsets);
     }
 }

@@ -71,6 +71,11 @@ public record StreamTable(
         return sources.contains(new ColumnSource.RowNumber());
     }
 
+    /** Returns true if the producer's schema, and not the table's columns, determines the layout of a record. */
+    public boolean hasWriterSchema() {
+        return format == DataFormat.AVRO ? options.containsKey(FormatOptions.AVRO_SCHEMA) : format != DataFormat.JSON;
+    }
+
     /** Returns the columns that a query can name without UNNEST. */
     public List<Column> listRecordColumns() {
         return IntStream.range(0, columns.size())

@@ -87,6 +87,7 @@ public final class RecordClassifier {
     /** Applies to the records that are decoded from now on. */
     public void setHistory(SchemaHistory newHistory) {
         if (!newHistory.schemas().keySet().equals(history.schemas().keySet())
+                || !Objects.equals(newHistory.lenientEndOffsets(), history.lenientEndOffsets())
                 || !Objects.equals(newHistory.legacyEndOffsets(), history.legacyEndOffsets())) {
             decoder = new RecordDecoder(table, newHistory);
         }

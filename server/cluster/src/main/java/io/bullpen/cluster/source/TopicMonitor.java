@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records partitions that are added to a source topic, and its end offsets after an upgrade from release 0.1.0. Readers
+ * Records partitions that are added to a source topic, and its end offsets after an upgrade that changes its input rules. Readers
  * themselves notice a topic that is deleted.
  */
 public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
@@ -51,16 +51,22 @@ public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
         return control.updateCatalog(
                 new ClusterControl.Hold.Readers(table.name()),
                 (catalog, _) -> log.listOffsets(table.topic()).thenApply(offsets -> {
-                    SchemaHistory end = SchemaHistory.ofLegacyEnd(
-                            offsets.stream().map(OffsetRange::end).toList());
+                    List<Long> endOffsets = offsets.stream().map(OffsetRange::end).toList();
+                    SchemaHistory end = table.hasWriterSchema()
+                            ? SchemaHistory.EMPTY.withLenientEnd(endOffsets)
+                            : SchemaHistory.ofLegacyEnd(endOffsets);
                     return lacksLegacyEnd(catalog.streams().get(table.name()))
                             ? List.of(new CatalogChange.AddSchemaHistory(table.name(), end))
                             : List.of();
                 }));
     }
 
+    /** Release 0.1.0 had no writer schemas, so a table needs at most one of the two ends. */
     private static boolean lacksLegacyEnd(@Nullable StreamEntry stream) {
-        return stream != null && stream.schemaHistory().legacyEndOffsets() == null;
+        return stream != null
+                && (stream.table().hasWriterSchema()
+                        ? stream.schemaHistory().isLenient()
+                        : stream.schemaHistory().legacyEndOffsets() == null);
     }
 
     private static boolean hasGrown(StreamEntry stream, TopicDescription topic) {

@@ -1,5 +1,7 @@
 package io.bullpen.reference.encoding;
 
+import java.util.Collections;
+import org.apache.avro.JsonProperties;
 import io.bullpen.data.Column;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,17 +19,23 @@ final class AvroValues {
     private static final int MAX_DEPTH = 100;
 
     private final BinaryDecoder decoder;
+    private final boolean lenient;
 
     AvroValues(byte[] bytes) {
+        this(bytes, /* lenient= */ false);
+    }
+
+    private AvroValues(byte[] bytes, boolean lenient) {
+        this.lenient = lenient;
         decoder = DecoderFactory.get().binaryDecoder(bytes, null);
     }
 
-    static ReferenceFormat.Parser createParser(String schemaText) {
+    static ReferenceFormat.Parser createParser(String schemaText, boolean lenient) {
         Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
                 .setValidateDefaults(false)
                 .parse(schemaText);
         return bytes -> {
-            AvroValues values = new AvroValues(bytes);
+            AvroValues values = new AvroValues(bytes, lenient);
             FieldValue value = values.readValue(schema, 0);
             values.checkEnd();
             return value;
@@ -74,7 +82,7 @@ final class AvroValues {
                 byte[] bytes = schema.getType() == Schema.Type.FIXED ? readFixed(schema.getFixedSize()) : readBytes();
                 yield schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
                         ? FieldValue.ofUnscaled(bytes, decimal.getScale())
-                        : FieldValue.ofUtf8(bytes);
+                        : convertBytes(bytes, schema);
             }
             case ENUM -> {
                 long index = decoder.readLong();
@@ -88,8 +96,10 @@ final class AvroValues {
             case RECORD -> {
                 List<FieldValue.Member> members = new ArrayList<>();
                 for (Schema.Field field : schema.getFields()) {
-                    members.add(
-                            new FieldValue.Member(field.name(), field.aliases(), readValue(field.schema(), depth + 1)));
+                    FieldValue value = readValue(field.schema(), depth + 1);
+                    boolean misannotated = !lenient && isAnnotated(field) && hasPlainBytes(field.schema());
+                    members.add(new FieldValue.Member(
+                            field.name(), field.aliases(), misannotated ? new FieldValue.Invalid() : value));
                 }
                 yield new FieldValue.Struct(members, false);
             }
@@ -98,7 +108,54 @@ final class AvroValues {
         };
     }
 
+    /** Converts a value that the library does not regard as a decimal. */
+    private FieldValue convertBytes(byte[] bytes, Schema schema) {
+        if (lenient || schema.getType() == Schema.Type.STRING || !isAnnotated(schema)) {
+            return FieldValue.ofUtf8(bytes);
+        }
+        String scale = String.valueOf(schema.getObjectProps().getOrDefault("scale", 0));
+        return "decimal".equals(schema.getProp("logicalType")) && scale.matches("-?[0-9]{1,9}")
+                ? FieldValue.ofUnscaled(bytes, Integer.parseInt(scale))
+                : new FieldValue.Invalid();
+    }
+
+    private static boolean isAnnotated(JsonProperties properties) {
+        return properties.getProp("logicalType") != null || properties.getProp("connect.name") != null;
+    }
+
+    private static boolean hasPlainBytes(Schema schema) {
+        return switch (schema.getType()) {
+            case BYTES, FIXED -> !isAnnotated(schema);
+            case UNION -> schema.getTypes().stream().anyMatch(AvroValues::hasPlainBytes);
+            default -> false;
+        };
+    }
+
+    private static boolean hasNoBytes(Schema schema, int depth) {
+        return switch (schema.getType()) {
+            case NULL -> true;
+            case FIXED -> schema.getFixedSize() == 0;
+            case RECORD ->
+                depth <= MAX_DEPTH && schema.getFields().stream().allMatch(field -> hasNoBytes(field.schema(), depth + 1));
+            default -> false;
+        };
+    }
+
+    private FieldValue readArrayOfEmptyItems(Schema element, int depth) throws IOException {
+        long total = 0;
+        for (long count = readUncheckedCount(); count != 0; count = readUncheckedCount()) {
+            if (count < 0) {
+                throw new IOException("the count of a block overflows");
+            }
+            total += Math.min(count, Integer.MAX_VALUE - total);
+        }
+        return new FieldValue.Sequence(Collections.<@Nullable FieldValue>nCopies((int) total, readValue(element, depth)));
+    }
+
     private FieldValue readArray(Schema element, int depth) throws IOException {
+        if (!lenient && hasNoBytes(element, depth)) {
+            return readArrayOfEmptyItems(element, depth);
+        }
         List<@Nullable FieldValue> elements = new ArrayList<>();
         for (long count = readBlockCount(); count > 0; count = count == 1 ? readBlockCount() : count - 1) {
             elements.add(readValue(element, depth));
@@ -119,11 +176,15 @@ final class AvroValues {
     }
 
     private long readBlockCount() throws IOException {
+        return checkCount(readUncheckedCount());
+    }
+
+    private long readUncheckedCount() throws IOException {
         long count = decoder.readLong();
         if (count < 0) {
             decoder.readLong();
         }
-        return checkCount(count < 0 ? -count : count);
+        return count < 0 ? -count : count;
     }
 
     private FieldValue readBoolean() throws IOException {

@@ -9,15 +9,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of {@code body}'s format after the byte 0 and the ID of their schema.
  *
+ * @param parserFactory takes a schema, and whether the lenient rules apply
  * @param resultHeaderLength the bytes before the body of a result; those after the ID are 0
  */
-record ConfluentRows(ReferenceFormat body, Function<String, Parser> parserFactory, int resultHeaderLength)
+record ConfluentRows(ReferenceFormat body, BiFunction<String, Boolean, Parser> parserFactory, int resultHeaderLength)
         implements ReferenceFormat {
     private static final int BODY_START = 5;
 
@@ -36,7 +37,7 @@ record ConfluentRows(ReferenceFormat body, Function<String, Parser> parserFactor
             if (schema == null || !schema.type().equals(table.format().getRegistryType())) {
                 throw new IOException("the record names no schema of its format");
             }
-            return parsers.computeIfAbsent(readSchemaId(bytes), _ -> parserFactory.apply(schema.text()))
+            return parsers.computeIfAbsent(readSchemaId(bytes), _ -> parserFactory.apply(schema.text(), history.isLenient()))
                     .parseValue(Arrays.copyOfRange(bytes, BODY_START, bytes.length));
         };
     }

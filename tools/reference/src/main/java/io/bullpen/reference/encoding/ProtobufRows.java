@@ -34,7 +34,7 @@ final class ProtobufRows implements ReferenceFormat {
     public Parser createParser(StreamTable table, SchemaHistory history) {
         List<FileDescriptor> files =
                 parseFiles(Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
-                        .text());
+                        .text(), history.isLenient());
         String name = table.options().get(FormatOptions.PROTOBUF_MESSAGE);
         Deque<Descriptor> candidates = new ArrayDeque<>();
         files.reversed().forEach(file -> candidates.addAll(file.getMessageTypes()));
@@ -44,12 +44,12 @@ final class ProtobufRows implements ReferenceFormat {
             candidates.addAll(candidates.remove().getNestedTypes());
         }
         Descriptor message = candidates.element();
-        return bytes -> ProtobufValues.parseMessage(message, ByteString.copyFrom(bytes), 0);
+        return bytes -> new ProtobufValues(history.isLenient()).parseMessage(message, ByteString.copyFrom(bytes), 0);
     }
 
     /** Returns the parser of messages that follow the path to their type in the last file of {@code schema}. */
-    static Parser createIndexedParser(String schema) {
-        FileDescriptor file = parseFiles(schema).getLast();
+    static Parser createIndexedParser(String schema, boolean lenient) {
+        FileDescriptor file = parseFiles(schema, lenient).getLast();
         return bytes -> {
             CodedInputStream input = CodedInputStream.newInstance(bytes);
             long pathLength = CodedInputStream.decodeZigZag64(ProtobufValues.readVarint(input));
@@ -64,7 +64,10 @@ final class ProtobufRows implements ReferenceFormat {
                 message = types.get((int) index);
                 types = message.getNestedTypes();
             } while (++step < pathLength);
-            return ProtobufValues.parseMessage(
+            if (!lenient && message.getOptions().getMapEntry()) {
+                throw new IOException("a map entry is not the type of a record");
+            }
+            return new ProtobufValues(lenient).parseMessage(
                     message, ByteString.copyFrom(bytes).substring(input.getTotalBytesRead()), 0);
         };
     }
@@ -129,7 +132,7 @@ final class ProtobufRows implements ReferenceFormat {
         if (!field.getLengthDelimitedList().isEmpty()) {
             ByteString bytes = field.getLengthDelimitedList().getLast();
             return kind == TypeKind.TIMESTAMP
-                    ? ProtobufValues.parseMessage(
+                    ? new ProtobufValues(/* lenient= */ false).parseMessage(
                             TimestampProto.getDescriptor().getMessageTypes().getFirst(), bytes, 0)
                     : FieldValue.ofUtf8(bytes.toByteArray());
         }
@@ -139,8 +142,9 @@ final class ProtobufRows implements ReferenceFormat {
                         Double.longBitsToDouble(field.getFixed64List().getLast()));
     }
 
-    private static List<FileDescriptor> parseFiles(String schema) {
-        List<FileDescriptor> files = new ArrayList<>();
+    private static List<FileDescriptor> parseFiles(String schema, boolean lenient) {
+        List<FileDescriptor> files = new ArrayList<>(lenient ? List.of() : StandardProtobufFiles.ALL);
+        int standardCount = files.size();
         try {
             for (FileDescriptorProto file : FileDescriptorSet.parseFrom(
                             Base64.getDecoder().decode(schema))
@@ -148,8 +152,11 @@ final class ProtobufRows implements ReferenceFormat {
                 files.add(FileDescriptor.buildFrom(file, files.toArray(FileDescriptor[]::new), true));
             }
         } catch (IOException | DescriptorValidationException failure) {
+            if (lenient) {
+                return parseFiles(schema, /* lenient= */ false);
+            }
             throw new IllegalStateException("the catalog has an invalid Protobuf schema", failure);
         }
-        return files;
+        return files.subList(standardCount, files.size());
     }
 }

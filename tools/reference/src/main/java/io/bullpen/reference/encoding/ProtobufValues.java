@@ -1,5 +1,6 @@
 package io.bullpen.reference.encoding;
 
+import java.util.regex.Pattern;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -29,9 +30,17 @@ final class ProtobufValues {
         }
     }
 
-    private ProtobufValues() {}
+    private static final Pattern SCALAR_TYPES = Pattern.compile(
+            "\\.?(google\\.protobuf\\.(Timestamp|(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value)"
+                    + "|google\\.type\\.Date|confluent\\.type\\.Decimal)");
 
-    static @Nullable FieldValue parseMessage(Descriptor type, ByteString bytes, int depth) {
+    private final boolean lenient;
+
+    ProtobufValues(boolean lenient) {
+        this.lenient = lenient;
+    }
+
+    @Nullable FieldValue parseMessage(Descriptor type, ByteString bytes, int depth) {
         try {
             return depth > PathStep.MAX_COUNT
                     ? new FieldValue.Invalid()
@@ -41,7 +50,7 @@ final class ProtobufValues {
         }
     }
 
-    private static @Nullable FieldValue convertMessage(Descriptor type, List<WireField> fields, int depth) {
+    private @Nullable FieldValue convertMessage(Descriptor type, List<WireField> fields, int depth) {
         String name = type.getFullName().replaceFirst("^\\.", "");
         for (Descriptor wrapper : WrappersProto.getDescriptor().getMessageTypes()) {
             if (wrapper.getFullName().equals(name)) {
@@ -70,12 +79,23 @@ final class ProtobufValues {
                         type.getFields().stream()
                                 .map(field -> new FieldValue.Member(
                                         field.getName(),
-                                        field.isRepeated()
-                                                ? convertRepeated(field, fields, depth)
-                                                : convertSingular(field, fields, depth)))
+convertField(field, fields, depth)))
                                 .toList(),
                         false);
         };
+    }
+
+    private @Nullable FieldValue convertField(FieldDescriptor field, List<WireField> fields, int depth) {
+        boolean undefined = switch (field.getType()) {
+            case ENUM -> field.getEnumType().isPlaceholder();
+            case MESSAGE -> field.getMessageType().isPlaceholder()
+                && !SCALAR_TYPES.matcher(field.getMessageType().getFullName()).matches();
+            default -> false;
+        };
+        if (undefined && !lenient) {
+            return new FieldValue.Invalid();
+        }
+        return field.isRepeated() ? convertRepeated(field, fields, depth) : convertSingular(field, fields, depth);
     }
 
     private static FieldValue createTime(long seconds, int nanos) {
@@ -89,7 +109,7 @@ final class ProtobufValues {
                 .reduce(absent, (_, later) -> later);
     }
 
-    private static @Nullable FieldValue convertSingular(FieldDescriptor field, List<WireField> fields, int depth) {
+    private @Nullable FieldValue convertSingular(FieldDescriptor field, List<WireField> fields, int depth) {
         List<FieldDescriptor> rivals = field.getContainingOneof() == null
                 ? List.of()
                 : field.getContainingOneof().getFields();
@@ -112,7 +132,7 @@ final class ProtobufValues {
         return field.hasPresence() && !field.hasDefaultValue() ? null : convertScalar(field, field.getDefaultValue());
     }
 
-    private static FieldValue convertRepeated(FieldDescriptor field, List<WireField> fields, int depth) {
+    private FieldValue convertRepeated(FieldDescriptor field, List<WireField> fields, int depth) {
         List<@Nullable FieldValue> elements = new ArrayList<>();
         try {
             for (WireField wire : fields) {
@@ -131,7 +151,7 @@ final class ProtobufValues {
         return new FieldValue.Sequence(elements);
     }
 
-    private static @Nullable FieldValue convertWireValue(FieldDescriptor field, Object value, int depth) {
+    private @Nullable FieldValue convertWireValue(FieldDescriptor field, Object value, int depth) {
         if (!(value instanceof Long bits)) {
             return field.getType() == FieldDescriptor.Type.MESSAGE
                     ? parseMessage(field.getMessageType(), (ByteString) value, depth + 1)

@@ -28,11 +28,13 @@ public final class SourceDecoder {
     private final SchemaHistory history;
     private final SortedMap<Integer, Evaluator> computedColumns = new TreeMap<>();
     private final ReferenceFormat.Parser parser;
+    private final ReferenceFormat.Parser lenientParser;
 
     public SourceDecoder(StreamTable table, SchemaHistory history) {
         this.history = history;
         this.table = table;
         parser = ReferenceFormat.of(table.format()).createParser(table, history);
+        lenientParser = ReferenceFormat.of(table.format()).createParser(table, history.withLenientEnd(null));
         Interpreter interpreter =
                 new Interpreter(table.columns().stream().map(Column::name).toList());
         for (int index = 0; index < table.columns().size(); index++) {
@@ -74,9 +76,10 @@ public final class SourceDecoder {
         List<@Nullable FieldValue> legacyFields = history.isLegacyRecord(partition, record.offset())
                 ? LegacyFields.parseFields(bytes, table, history)
                 : List.of();
+        ReferenceFormat.Parser recordParser = history.isLenientRecord(partition, record.offset()) ? lenientParser : parser;
         // An Avro table of release 0.1.0 reads its fields by position, and so cannot have gained one.
         FieldValue root =
-                !legacyFields.isEmpty() && table.format() == DataFormat.AVRO ? null : parser.parseValue(bytes);
+                !legacyFields.isEmpty() && table.format() == DataFormat.AVRO ? null : recordParser.parseValue(bytes);
         List<@Nullable Object[]> rows = new ArrayList<>(1);
         for (long rowCount = 1; rows.size() < rowCount; ) {
             @Nullable Object[] row = new Object[table.columns().size()];
