@@ -9,4 +9,10 @@
   </parent>
   <artifactId>bullpen-data</artifactId>
   <description>SQL types, column vectors and exact arithmetic</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+  </dependencies>
 </project>

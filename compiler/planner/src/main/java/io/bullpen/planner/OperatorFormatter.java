@@ -299,6 +299,9 @@ final class OperatorFormatter {
     private static String formatFrame(Frame frame) {
         String distance =
                 frame.unit() == Frame.Unit.ROWS ? Long.toString(frame.preceding()) : formatDuration(frame.preceding());
+        if (frame.startRange() != null) {
+            distance = formatDuration(frame.startRange().precedingNanos()) + " OF window_start";
+        }
         return frame.unit() + " " + (frame.preceding() == Frame.UNBOUNDED ? "UNBOUNDED" : distance) + " PRECEDING"
                 + (frame.excludesLaterPeers() ? " EXCLUDE LATER PEERS" : "");
     }

@@ -75,7 +75,7 @@ class ExpressionTranslationTest {
             E'a\\\\b\\'\\x41\\101'; 'a\\b''AA'
             i NOT BETWEEN 1 AND 2; NOT (i >= 1 AND i <= 2)
             i IN (1, 2.0, 1, 2.5, NULL, l); i IN (1, 2) OR i = 2.5 OR i = NULL OR i = l
-            s NOT ILIKE 'A%' ESCAPE '!'; NOT (LOWER(s) LIKE 'a%' ESCAPE '!')
+            s NOT ILIKE 'A%' ESCAPE '!'; NOT (s ILIKE 'a%' ESCAPE '!')
             b IS NOT FALSE; NOT COALESCE(NOT b, FALSE)
             s IS NOT NULL; NOT (s IS NULL)
             i IS NOT DISTINCT FROM l; COALESCE(i = l, i IS NULL AND l IS NULL)

@@ -60,7 +60,9 @@ public final class RecordDecoder {
         this.legacy = legacy;
         hasWriterSchema = table.hasWriterSchema();
         List<FieldReader> readers = RowDecoder.createReaders(
-                table.columns(), table.timestampUnitNanos(), index -> legacy && !hasWriterSchema && history.isOriginalColumn(index));
+                table.columns(),
+                table.timestampUnitNanos(),
+                index -> legacy && !hasWriterSchema && history.isOriginalColumn(index));
         List<MetadataReader> metadataReaders = new ArrayList<>();
         for (int index = 0; index < readers.size(); index++) {
             if (table.sources().get(index) instanceof ColumnSource.Metadata source) {
@@ -72,7 +74,10 @@ public final class RecordDecoder {
         metadata = metadataReaders.toArray(MetadataReader[]::new);
         rowNumberIndex = table.sources().indexOf(new ColumnSource.RowNumber());
         rows = RowDecoder.create(
-                table, legacy ? history.withLenientEnd(null) : history, readers, parser -> metadata.length == 0 ? parser : addMetadata(parser));
+                table,
+                legacy ? history.withLenientEnd(null) : history,
+                readers,
+                parser -> metadata.length == 0 ? parser : addMetadata(parser));
         lastRows = rows;
         addition = history.additions().reversed().stream()
                 .filter(each -> each.firstIndex() < readers.size())

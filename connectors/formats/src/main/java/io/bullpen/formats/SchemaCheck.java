@@ -1,14 +1,14 @@
 package io.bullpen.formats;
 
-import java.util.function.BiFunction;
-import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** Collects what the resolution of a writer schema finds, so that a table that declares the wrong one is refused. */
 public final class SchemaCheck {

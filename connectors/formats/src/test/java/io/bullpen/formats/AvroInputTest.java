@@ -1,17 +1,17 @@
 package io.bullpen.formats;
 
-import io.bullpen.plan.table.SchemaHistory;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.reference.encoding.RowFormats;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -1,6 +1,7 @@
 package io.bullpen.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.TextFormat;
 import io.bullpen.plan.table.SchemaHistory;
@@ -28,7 +29,8 @@ class LenientInputTest {
                 """.formatted(type));
         byte[] record = HexFormat.of().parseHex(hex);
 
-        assertThat(new DecoderComparison(table, UPGRADED.withLenientEnd(null)).decodeToText(record)).matches(earlier);
+        assertThat(new DecoderComparison(table, UPGRADED.withLenientEnd(null)).decodeToText(record))
+                .matches(earlier);
         assertThat(new DecoderComparison(table, UPGRADED).decodeToText(record)).matches(later);
     }
 
@@ -43,12 +45,14 @@ class LenientInputTest {
                 file { syntax: 'proto3' dependency: 'google/type/%s.proto'
                   message_type { name: 'R' field { name: 'v' number: 1 type: %s type_name: '.google.type.%s' } } }
                 """.formatted(file, kind, name), FileDescriptorSet.class);
-        var schema = new SchemaHistory.WriterSchema("PROTOBUF", Base64.getEncoder().encodeToString(files.toByteArray()));
+        var schema =
+                new SchemaHistory.WriterSchema("PROTOBUF", Base64.getEncoder().encodeToString(files.toByteArray()));
         var comparison = new DecoderComparison(
                 DecoderComparison.parseTable(
                         column, "'format' = 'protobuf-confluent', 'schema-registry-url' = 'http://localhost'"),
                 SchemaHistory.ofSchema(7, schema).withLenientEnd(null));
 
-        assertThat(comparison.decodeToText(HexFormat.of().parseHex("000000000700" + hex))).isEqualTo(expected);
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("000000000700" + hex)))
+                .isEqualTo(expected);
     }
 }

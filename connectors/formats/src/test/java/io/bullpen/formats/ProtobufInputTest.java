@@ -155,7 +155,8 @@ class ProtobufInputTest {
                 message_type { name: 'Order'
                   field { name: 'weekday' number: 1 type: TYPE_ENUM type_name: '.google.type.DayOfWeek' } }""");
 
-        assertThat(comparison.decodeToText(HexFormat.of().parseHex("0000000007000802"))).isEqualTo("TUESDAY");
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("0000000007000802")))
+                .isEqualTo("TUESDAY");
     }
 
     @Test
@@ -170,7 +171,8 @@ class ProtobufInputTest {
 
         assertThat(declareRegistryTable("price ROW<units INT>", file).decodeToText(record))
                 .contains("google.other.Amount, which the schema does not define");
-        assertThat(declareRegistryTable("unit VARCHAR", file).decodeToText(record)).contains("does not define");
+        assertThat(declareRegistryTable("unit VARCHAR", file).decodeToText(record))
+                .contains("does not define");
         assertThat(declareRegistryTable("id INT", file).decodeToText(record)).isEqualTo("3");
     }
 
@@ -183,7 +185,8 @@ class ProtobufInputTest {
                     field { name: 'key' number: 1 type: TYPE_STRING } field { name: 'value' number: 2 type: TYPE_STRING } }
                   nested_type { name: 'Leg' field { name: 'id' number: 1 type: TYPE_INT32 } } }""");
 
-        assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070400020803"))).isEqualTo("3");
+        assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070400020803")))
+                .isEqualTo("3");
         assertThat(comparison.decodeToText(HexFormat.of().parseHex("00000000070400000803")))
                 .contains("Order.TagsEntry, which is the entry type of a map");
     }

@@ -5,6 +5,7 @@ import static io.bullpen.functions.Parameter.Value.DOUBLE;
 import static io.bullpen.functions.Parameter.Value.NUMBER;
 
 import io.bullpen.data.Decimals;
+import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -52,6 +53,10 @@ public final class MathFunctions {
     public static final FunctionDefinition EXP = defineDoubleFunction("EXP", StrictMath::exp);
     public static final FunctionDefinition LN = defineDoubleFunction("LN", StrictMath::log);
     public static final FunctionDefinition LOG10 = defineDoubleFunction("LOG10", StrictMath::log10);
+
+    /** Takes a base and a number. The result is an integer for each power of the base, and on the correct side of it otherwise. */
+    public static final FunctionDefinition LOG =
+            defineFunction().withParameters(DOUBLE, DOUBLE).buildWithKernel(_ -> MathFunctions::computeLogarithm);
 
     public static final FunctionDefinition POWER = defineFunction("POWER", "POW")
             .withParameters(DOUBLE, DOUBLE)
@@ -143,6 +148,19 @@ public final class MathFunctions {
         } else {
             Decimals.rescale(sign >> 63, sign, 0, result, row);
         }
+    }
+
+    private static void computeLogarithm(Vector[] arguments, int row, Vector result) {
+        double base = VectorRows.getDouble(arguments[0], row);
+        double number = VectorRows.getDouble(arguments[1], row);
+        if (base <= 0 || base == 1) {
+            result.setObject(row, base == 1 ? EvaluationError.DIVISION_BY_ZERO : EvaluationError.INVALID_ARGUMENT);
+            return;
+        }
+        double quotient = StrictMath.log(number) / StrictMath.log(base);
+        double exponent = Math.rint(quotient);
+        double side = Math.signum(number - StrictMath.pow(base, exponent)) * Math.signum(base - 1);
+        VectorRows.setDouble(result, row, side * (quotient - exponent) <= 0 ? exponent : quotient);
     }
 
     private static void computePower(Vector[] arguments, int row, Vector result) {

@@ -8,6 +8,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.RegexCompiler;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.VectorRows;
@@ -48,16 +49,21 @@ public final class RegexFunctions {
             });
 
     /** Takes a string, a pattern and the replacement of every match, in which a backslash precedes a digit or a backslash. */
-    public static final FunctionDefinition REGEXP_REPLACE = defineFunction("REGEXP_REPLACE")
-            .withParameters(STRING, LITERAL, LITERAL)
-            .buildWithKernel(call -> {
-                Pattern pattern = compilePattern(call);
-                List<Function<Matcher, String>> parts =
-                        parseReplacement(pattern, call.getArgument(2).getText());
-                return createKernel(pattern, (matcher, text) -> replaceMatches(matcher, text, parts));
-            });
+    public static final FunctionDefinition REGEXP_REPLACE = defineReplacement(/* legacy= */ false, "REGEXP_REPLACE");
+
+    /** Also replaces an empty match at the end of the previous match. Only stored plans call it. */
+    public static final FunctionDefinition LEGACY_REGEXP_REPLACE = defineReplacement(/* legacy= */ true);
 
     private RegexFunctions() {}
+
+    private static FunctionDefinition defineReplacement(boolean legacy, String... names) {
+        return defineFunction(names).withParameters(STRING, LITERAL, LITERAL).buildWithKernel(call -> {
+            Pattern pattern = compilePattern(call);
+            List<Function<Matcher, String>> parts =
+                    parseReplacement(pattern, call.getArgument(2).getText());
+            return createKernel(pattern, (matcher, text) -> replaceMatches(matcher, text, parts, legacy));
+        });
+    }
 
     private static StrictKernel createKernel(Pattern pattern, BiFunction<Matcher, String, Object> function) {
         Matcher matcher = pattern.matcher("");
@@ -76,7 +82,7 @@ public final class RegexFunctions {
                             .formatted(MAX_EXPANDED_LENGTH));
         }
         try {
-            return Pattern.compile(text);
+            return RegexCompiler.compilePattern(text);
         } catch (PatternSyntaxException error) {
             throw new QueryException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -121,17 +127,22 @@ public final class RegexFunctions {
         return parts;
     }
 
-    private static Object replaceMatches(Matcher matcher, String text, List<Function<Matcher, String>> parts) {
+    private static Object replaceMatches(
+            Matcher matcher, String text, List<Function<Matcher, String>> parts, boolean legacy) {
         StringBuilder result = new StringBuilder();
         int copiedLength = 0;
         int searchStart = 0;
-        for (int matchCount = 1; searchStart <= text.length() && matcher.find(searchStart); matchCount++) {
-            result.append(text, copiedLength, matcher.start());
-            for (Function<Matcher, String> part : parts) {
-                if (matchCount > MAX_REPLACEMENT_COUNT || result.length() > StringFunctions.MAX_RESULT_LENGTH) {
-                    return EvaluationError.OVERFLOW;
+        int matchCount = 0;
+        while (searchStart <= text.length() && matcher.find(searchStart)) {
+            if (legacy || matchCount == 0 || matcher.end() > copiedLength) {
+                matchCount++;
+                result.append(text, copiedLength, matcher.start());
+                for (Function<Matcher, String> part : parts) {
+                    if (matchCount > MAX_REPLACEMENT_COUNT || result.length() > StringFunctions.MAX_RESULT_LENGTH) {
+                        return EvaluationError.OVERFLOW;
+                    }
+                    result.append(part.apply(matcher));
                 }
-                result.append(part.apply(matcher));
             }
             copiedLength = matcher.end();
             // After an empty match, RE2/J itself would continue between the halves of a surrogate pair.

@@ -50,6 +50,12 @@ public final class StringFunctions {
             .withoutFailures()
             .buildWithKernel(_ -> createKernel(texts -> texts[0].toLowerCase(Locale.ROOT)));
 
+    /** Maps each character to one character, whatever its neighbors, so that those which differ only in case become equal. */
+    public static final FunctionDefinition FOLD_CASE = defineFunction()
+            .withParameters(STRING)
+            .withoutFailures()
+            .buildWithKernel(_ -> createKernel(texts -> foldCase(texts[0])));
+
     public static final FunctionDefinition CHAR_LENGTH = defineFunction("CHAR_LENGTH", "CHARACTER_LENGTH", "LENGTH")
             .withParameters(STRING)
             .withResultType(SqlType.INT)
@@ -139,6 +145,16 @@ public final class StringFunctions {
                 return format.format(Instant.EPOCH.plusNanos(timeNanos)).getBytes(StandardCharsets.UTF_8);
             }
         };
+    }
+
+    /** Is {@link #FOLD_CASE}. Only Turkic languages pair the dotless i with I, so it stays distinct. */
+    public static String foldCase(String text) {
+        StringBuilder folded = new StringBuilder(text.length());
+        text.codePoints()
+                .map(codePoint ->
+                        codePoint == 'ı' ? codePoint : Character.toLowerCase(Character.toUpperCase(codePoint)))
+                .forEach(folded::appendCodePoint);
+        return folded.toString();
     }
 
     /** Applies a function from VARCHAR arguments to a boxed value. */

@@ -79,7 +79,9 @@ class ReferenceStatementsTest extends SessionFixture {
                     "COPY %s FROM STDIN WITH (FORMAT %s, REPLACE)".formatted(table, format),
                     String.join("", output.lines().readBatch()));
 
-            assertThat(queryRows("SELECT * FROM " + table + " ORDER BY 1")).hasSize(7).isEqualTo(expectedRows);
+            assertThat(queryRows("SELECT * FROM " + table + " ORDER BY 1"))
+                    .hasSize(7)
+                    .isEqualTo(expectedRows);
         }
     }
 

@@ -9,6 +9,7 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
@@ -77,6 +78,15 @@ public final class Digest {
             case Literal literal -> writeParts(target, "literal", toList(literal.text()), literal.type());
             case Call call -> writeParts(target, call.function(), call.arguments(), call.type());
             case AggregateCall call -> writeParts(target, call.function(), call.listArguments(), call.type());
+            case OverCall call
+            when call.frame().startRange() instanceof Frame.StartRange(Window window, long precedingNanos) ->
+                writeParts(
+                        target,
+                        "start_range",
+                        call.aggregate(),
+                        window,
+                        precedingNanos,
+                        call.frame().excludesLaterPeers());
             case OverCall call
             when call.frame().excludesLaterPeers() ->
                 writeParts(

@@ -128,11 +128,16 @@ record AggregateSyntax(
         List<Expression> values = withinGroup == null
                 ? LibraryCalls.convertArguments(definition.parameters(), arguments)
                 : bindPercentile(arguments, SqlNodes.bindSortKey(withinGroup.getFirst(), binder));
+        Expression second = values.size() > 1 ? values.get(1) : null;
+        if (second != null && !(second instanceof Literal)) {
+            // An error in this argument would remove the row even where the first one is NULL.
+            second = applyFilter(second, binder);
+        }
         Expression result = registrar.apply(new AggregateCall(
                 "",
                 function,
                 applyFilter(values.getFirst(), binder),
-                values.size() > 1 ? values.get(1) : null,
+                second,
                 definition.typeRule().apply(values.getFirst().type())));
         return getName().startsWith("STDDEV") ? LibraryCalls.buildCall(ScalarFunction.SQRT, result) : result;
     }

@@ -2,6 +2,7 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.StringFunctions;
 import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
@@ -10,7 +11,6 @@ import io.bullpen.plan.expression.ScalarFunction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -82,10 +82,9 @@ final class DerivedFunctions {
     }
 
     private static Expression buildLogarithm(Arguments arguments) {
-        Expression first = callFunction("LN", arguments.getDouble(0));
         return arguments.hasValue(1)
-                ? Arithmetic.buildBinary(ScalarFunction.DIVIDE, "/", callFunction("LN", arguments.getDouble(1)), first)
-                : first;
+                ? LibraryCalls.buildCall(ScalarFunction.LOG, arguments)
+                : callFunction("LN", arguments.getDouble(0));
     }
 
     private static Expression buildTruncation(Arguments arguments) {
@@ -137,9 +136,8 @@ final class DerivedFunctions {
 
     private static Expression buildCaseInsensitiveLike(Arguments arguments) {
         List<Expression> operands = new ArrayList<>(arguments.values());
-        operands.set(0, callFunction("LOWER", arguments.getString(0)));
-        operands.set(
-                1, Literals.ofString(arguments.getConstant(1, SqlType.VARCHAR).toLowerCase(Locale.ROOT)));
+        operands.set(0, LibraryCalls.buildCall(ScalarFunction.FOLD_CASE, arguments.getString(0)));
+        operands.set(1, Literals.ofString(StringFunctions.foldCase(arguments.getConstant(1, SqlType.VARCHAR))));
         String escape = arguments.hasValue(2) ? arguments.getConstant(2, SqlType.VARCHAR) : "";
         if (escape.codePoints().anyMatch(Character::isAlphabetic)) {
             throw arguments.createValueError(2, escape, "an escape character that is not a letter");

@@ -14,6 +14,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.OverNode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,14 +68,16 @@ final class OverBinder {
                     window,
                     keys.stream().filter(key -> !columns.isWindowColumn(key)).toList());
         }
-        requireEventOrder(over, window.orderBy());
-        Frame frame = window.bindFrame(context);
+        Expression time = requireEventOrder(over, window.orderBy());
+        Frame frame = columns != null && columns.isStart(time)
+                ? window.bindFrame(context).measureBetweenStarts(columns.window())
+                : window.bindFrame(context);
         return switch (syntax.getName()) {
             case "ROW_NUMBER" ->
                 countRows(
                         keys,
                         frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED
-                                ? new Frame(Frame.Unit.RANGE, frame.preceding(), /* excludesLaterPeers= */ true)
+                                ? frame.withoutLaterPeers()
                                 : ALL_PRECEDING_ROWS);
             case "RANK" -> addTimeRank(AggregateFunction.RANK, keys);
             case "DENSE_RANK" -> addTimeRank(AggregateFunction.DENSE_RANK, keys);
@@ -134,7 +137,8 @@ final class OverBinder {
         }
     }
 
-    private void requireEventOrder(SqlCall over, SqlNodeList orderBy) {
+    /** Returns the time by which {@code orderBy} sorts. */
+    private Expression requireEventOrder(SqlCall over, SqlNodeList orderBy) {
         WindowColumns columns = input.window();
         if (columns != null && !columns.grouped()) {
             throw context.createUnsupportedError(
@@ -146,7 +150,7 @@ final class OverBinder {
             boolean isTime = input.findDelayNanos(key.expression()) != null
                     || (columns != null && columns.identifiesWindow(key.expression()));
             if (isTime && !key.descending()) {
-                return;
+                return key.expression();
             }
         }
         throw context.createUnsupportedError(
@@ -251,14 +255,34 @@ final class OverBinder {
                     List.copyOf(entry.getValue().values()),
                     gapNanos);
         }
-        Relation ranked = relation.withNode(node);
+        return appendRankings(relation.withNode(node));
+    }
+
+    /**
+     * A ranking emits its rows in rank order. So if a ROW_NUMBER follows another ranking, the rows are first numbered in
+     * event order, among those with the keys that all rankings share, and that number breaks its ties.
+     */
+    private Relation appendRankings(Relation relation) {
+        Relation ranked = relation;
+        ColumnReference position = null;
+        if (ranks.keySet().stream().skip(1).anyMatch(ranking -> ranking.function() == RankFunction.ROW_NUMBER)) {
+            List<Expression> sharedKeys =
+                    new ArrayList<>(ranks.keySet().iterator().next().keys());
+            ranks.keySet().forEach(ranking -> sharedKeys.retainAll(ranking.keys()));
+            position = context.createColumn("position", SqlType.BIGINT, false);
+            ranked = ranked.rankWithinWindows(context, RankFunction.ROW_NUMBER, sharedKeys, List.of(), position);
+        }
+        WindowColumns window = relation.window();
         for (Map.Entry<Ranking, ColumnReference> entry : ranks.entrySet()) {
-            ranked = ranked.rankWithinWindows(
-                    context,
-                    entry.getKey().function(),
-                    entry.getKey().keys(),
-                    entry.getKey().order(),
-                    entry.getValue());
+            Ranking ranking = entry.getKey();
+            List<SortKey> order = new ArrayList<>(ranking.order());
+            if (position != null && ranking.function() == RankFunction.ROW_NUMBER) {
+                boolean latestFirst = window != null
+                        && !window.grouped()
+                        && ranking.function().ranksLatestFirst(order);
+                order.add(new SortKey(position, latestFirst, /* nullsFirst= */ true));
+            }
+            ranked = ranked.rankWithinWindows(context, ranking.function(), ranking.keys(), order, entry.getValue());
         }
         return ranked;
     }

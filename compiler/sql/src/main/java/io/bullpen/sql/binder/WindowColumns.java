@@ -53,7 +53,12 @@ record WindowColumns(
     }
 
     boolean isWindowColumn(Expression expression) {
-        return (ShiftedTime.of(expression).base().equals(start) && determinesStart()) || identifiesWindow(expression);
+        return isStart(expression) || identifiesWindow(expression);
+    }
+
+    /** Returns true if {@code expression} is the window's start, plus any constant. */
+    boolean isStart(Expression expression) {
+        return ShiftedTime.of(expression).base().equals(start) && determinesStart();
     }
 
     /** Returns true if {@code expression} increases from each window to the next. */

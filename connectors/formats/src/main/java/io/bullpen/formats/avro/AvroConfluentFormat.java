@@ -33,7 +33,8 @@ public final class AvroConfluentFormat extends ConfluentFormat {
 
     @Override
     protected RecordParser createBodyParser(String schema, Selection selection, boolean lenient) {
-        return new AvroResolver(new SchemaCheck(), lenient).createParser(AvroSchemas.parseSchema(List.of(schema)), selection);
+        return new AvroResolver(new SchemaCheck(), lenient)
+                .createParser(AvroSchemas.parseSchema(List.of(schema)), selection);
     }
 
     @Override

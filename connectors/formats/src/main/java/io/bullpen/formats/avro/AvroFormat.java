@@ -1,6 +1,5 @@
 package io.bullpen.formats.avro;
 
-import org.apache.avro.Schema;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -21,6 +20,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One Avro record per value, with the schema in {@code 'avro-schema'}, or else the one that the columns imply. */

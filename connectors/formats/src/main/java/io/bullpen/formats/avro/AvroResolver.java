@@ -70,10 +70,9 @@ final class AvroResolver {
                         array,
                         resolveValue(schema.getElementType(), element, depth + 1),
                         new SkipStep(schema.getElementType(), depth + 1, lenient).isEmpty()));
-            default -> {
-                yield rejectValue(selection.createTypeError(
+            default ->
+                rejectValue(selection.createTypeError(
                         "Avro " + Objects.requireNonNullElse(AvroSchemas.findAnnotation(schema), type.getName())));
-            }
         };
     }
 

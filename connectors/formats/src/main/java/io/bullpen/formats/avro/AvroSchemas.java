@@ -1,6 +1,5 @@
 package io.bullpen.formats.avro;
 
-import org.apache.avro.JsonProperties;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -11,6 +10,7 @@ import io.bullpen.formats.SchemaNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.avro.JsonProperties;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;

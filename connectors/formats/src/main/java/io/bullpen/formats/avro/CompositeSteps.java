@@ -1,11 +1,11 @@
 package io.bullpen.formats.avro;
 
-import io.bullpen.plan.table.StreamTable;
 import io.bullpen.formats.ArrayReader;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.Selection;
 import io.bullpen.plan.table.PathStep;
+import io.bullpen.plan.table.StreamTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.bullpen.formats.avro;
 
-import java.util.IdentityHashMap;
 import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 import io.bullpen.formats.InvalidRecordException;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.apache.avro.Schema;
 
@@ -106,7 +106,8 @@ public final class SkipStep extends AvroStep {
     }
 
     private int skipItems(Schema type, byte[] source, int index, int end, int level) throws InvalidRecordException {
-        BlockCursor items = new BlockCursor(index, type.getType() == Schema.Type.ARRAY && isEmpty(type.getElementType()), 0);
+        BlockCursor items =
+                new BlockCursor(index, type.getType() == Schema.Type.ARRAY && isEmpty(type.getElementType()), 0);
         while (items.findItem(source, end)) {
             items.index = type.getType() == Schema.Type.ARRAY
                     ? skipValue(type.getElementType(), source, items.index, end, level)

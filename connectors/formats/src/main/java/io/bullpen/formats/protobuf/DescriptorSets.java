@@ -1,7 +1,5 @@
 package io.bullpen.formats.protobuf;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -12,8 +10,10 @@ import io.bullpen.data.SqlState;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between descriptors and their stored form, a {@code FileDescriptorSet} in base64. */

@@ -72,7 +72,8 @@ public final class ProtobufConfluentFormat extends ConfluentFormat {
 
     @Override
     protected RecordParser createBodyParser(String schema, Selection selection, boolean lenient) {
-        List<Descriptor> types = DescriptorSets.parseSet(schema, lenient).getLast().getMessageTypes();
+        List<Descriptor> types =
+                DescriptorSets.parseSet(schema, lenient).getLast().getMessageTypes();
         IdentityHashMap<Descriptor, RecordParser> parsers = new IdentityHashMap<>();
         Function<Descriptor, RecordParser> parserFactory =
                 message -> new ProtobufResolver(new SchemaCheck(), lenient).createParser(message, selection);
@@ -84,8 +85,7 @@ public final class ProtobufConfluentFormat extends ConfluentFormat {
                 throw new InvalidRecordException("the message index selects %s, which is the entry type of a map"
                         .formatted(message.getFullName()));
             }
-            parsers.computeIfAbsent(message, parserFactory)
-                    .parseRecord(source, path.getIndex(), end, row);
+            parsers.computeIfAbsent(message, parserFactory).parseRecord(source, path.getIndex(), end, row);
         };
     }
 

@@ -97,9 +97,10 @@ public final class ProtobufFormat implements RecordFormat {
 
     /** Returns the type that {@code 'protobuf-message'} names, or else the only one of the last file. */
     private static Descriptor findMessage(StreamTable table, SchemaHistory history, boolean lenient) {
-        List<FileDescriptor> files =
-                DescriptorSets.parseSet(Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
-                        .text(), lenient);
+        List<FileDescriptor> files = DescriptorSets.parseSet(
+                Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
+                        .text(),
+                lenient);
         List<Descriptor> ownTypes =
                 files.isEmpty() ? List.of() : files.getLast().getMessageTypes();
         String name = table.options().get(FormatOptions.PROTOBUF_MESSAGE);

@@ -38,7 +38,8 @@ final class ProtobufResolver {
     /** Serializers write fields in order, so the parser first tries generated code that relies on that. */
     RecordParser createParser(Descriptor message, Selection selection) {
         WireValueReader general = resolveMessage(message, selection);
-        WireValueReader ordered = new ProtobufResolver(new SchemaCheck(), lenient, true).resolveMessage(message, selection);
+        WireValueReader ordered =
+                new ProtobufResolver(new SchemaCheck(), lenient, true).resolveMessage(message, selection);
         FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
         return (source, start, end, row) -> {
             try {

@@ -103,6 +103,8 @@ public enum ScalarFunction {
     LN(MathFunctions.LN),
     @Stored("LOG10")
     LOG10(MathFunctions.LOG10),
+    @Stored("LOG")
+    LOG(MathFunctions.LOG),
     @Stored("POWER")
     POWER(MathFunctions.POWER),
     @Stored("LIKE")
@@ -113,6 +115,8 @@ public enum ScalarFunction {
     UPPER(StringFunctions.UPPER),
     @Stored("LOWER")
     LOWER(StringFunctions.LOWER),
+    @Stored("FOLD_CASE")
+    FOLD_CASE(StringFunctions.FOLD_CASE),
     @Stored("CHAR_LENGTH")
     CHAR_LENGTH(StringFunctions.CHAR_LENGTH),
     @Stored("SUBSTRING")
@@ -134,6 +138,8 @@ public enum ScalarFunction {
     @Stored("REGEXP_GROUP")
     REGEXP_GROUP(RegexFunctions.REGEXP_GROUP),
     @Stored("REGEXP_REPLACE")
+    LEGACY_REGEXP_REPLACE(RegexFunctions.LEGACY_REGEXP_REPLACE),
+    @Stored("REGEXP_REPLACE_2")
     REGEXP_REPLACE(RegexFunctions.REGEXP_REPLACE),
     @Stored("EXTRACT")
     EXTRACT(TimeFunctions.EXTRACT),

@@ -46,6 +46,11 @@ public final class TimeGrid {
         return periodNanos;
     }
 
+    /** Returns true if no change of the clock affects the length of an interval. */
+    public boolean isEvenlySpaced() {
+        return runStartNanos.size() == 1;
+    }
+
     /** Returns the index of the interval that contains {@code timeNanos}. */
     public long getIndex(long timeNanos) {
         int run = findRun(runStartNanos, timeNanos);

@@ -31,6 +31,11 @@ public final class WindowGrid {
         return isCumulative() ? findPeriodStart(endIndex - 1, 0) : endIndex - panesPerWindow;
     }
 
+    /** Returns the start of the window whose results have the event time {@code timeNanos}. */
+    public long findResultStartNanos(long timeNanos) {
+        return panes.getStartNanos(findStartIndex(panes.getIndex(timeNanos) + 1));
+    }
+
     /** Returns the end index of the last window that contains a pane. */
     public long findLastEndIndex(long paneIndex) {
         return isCumulative() ? findPeriodStart(paneIndex, 1) : paneIndex + panesPerWindow;

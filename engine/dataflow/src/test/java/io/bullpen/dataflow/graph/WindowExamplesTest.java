@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Checks the reference against results that follow from the documentation, and the engine against the reference. */
 class WindowExamplesTest {
@@ -64,6 +65,89 @@ class WindowExamplesTest {
 
         assertResults(query.formatted("t"), "3, 2");
         assertResults(query.formatted("FLOOR(t TO DAY)"), "3, 2");
+    }
+
+    @Test
+    void breaksTiesOfEachRankingByEventOrder() {
+        addRows("a 1 0.1, b 2 0.5, c 3 0.5");
+
+        assertResults("""
+                SELECT v, ROW_NUMBER() OVER (w ORDER BY t), ROW_NUMBER() OVER (w ORDER BY t DESC),
+                  ROW_NUMBER() OVER (w ORDER BY v * 0)
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) WINDOW w AS (PARTITION BY window_start)
+                """, "1 1 3 1, 2 2 2 2, 3 3 1 3");
+        assertResults("""
+                SELECT k, RANK() OVER (PARTITION BY window_start, k <> 'c' ORDER BY SUM(v) DESC),
+                  ROW_NUMBER() OVER (PARTITION BY window_start ORDER BY MAX(t) DESC)
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY k, window_start, window_end
+                """, "b 1 1, c 1 2, a 2 3");
+    }
+
+    @Test
+    void evaluatesNoArgumentOfARowThatFilterExcludes() {
+        addRows("a 0 0.1, b 2 0.2, c 3 0.3");
+
+        assertResults("""
+                SELECT COUNT(*), ARG_MAX(k, 6 / v) FILTER (WHERE v <> 0), CORR(v, 6 / v) FILTER (WHERE v <> 0),
+                  PERCENTILE_DISC(1) WITHIN GROUP (ORDER BY 6 / v) FILTER (WHERE v <> 0)
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY window_start
+                """, "3 b -1.0 3");
+        assertResults("SELECT ARG_MIN(k, 6 / v) FILTER (WHERE v <> 0) OVER (ORDER BY t) FROM events", "null, b, c");
+    }
+
+    @Test
+    void measuresARangeFrameInItsSortKeyAcrossClockChanges() {
+        for (String day : List.of("03-07", "03-08", "03-09", "10-31", "11-01", "11-02", "11-03")) {
+            rows.add(List.of(
+                    "a",
+                    1L << rows.size(),
+                    Instant.EPOCH
+                            .until(Instant.parse("2026-" + day + "T15:00:00Z"))
+                            .toNanos()));
+        }
+        String query = """
+                SELECT SUM(SUM(v)) OVER w, ROW_NUMBER() OVER w
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY, 'America/New_York')
+                GROUP BY k, window_start, window_end
+                WINDOW w AS (PARTITION BY k ORDER BY %s RANGE INTERVAL '%d' HOUR PRECEDING)
+                """;
+
+        assertResults(query.formatted("window_end", 24), "1 1, 3 2, 6 2, 8 1, 16 1, 48 2, 96 2");
+        assertResults(query.formatted("window_start", 24), "1 1, 3 2, 6 2, 8 1, 24 2, 32 1, 96 2");
+        assertResults(query.formatted("window_start", 23), "1 1, 2 1, 6 2, 8 1, 16 1, 32 1, 64 1");
+    }
+
+    @Test
+    void foldsEachCharacterOfIlikeByItself() {
+        addRows("ΟΣΕ 1 0, İS 2 1, ΟΔΟΣ 3 2, οδος 4 3, x 5 4");
+
+        assertResults("SELECT v FROM events WHERE k ILIKE 'ΟΣ%' OR k ILIKE '_s' OR k ILIKE '%Σ'", "1, 2, 3, 4");
+        assertResults("SELECT v FROM events WHERE k || '%' NOT ILIKE 'X!%' ESCAPE '!'", "1, 2, 3, 4");
+    }
+
+    @Test
+    void computesExactLogarithmsOfPowers() {
+        addRows("a 1000 0, a 999 1, a 536870912 2, a 243 3, a 1000000000000001 4");
+
+        assertResults(
+                "SELECT FLOOR(LOG(10, v)), CEIL(LOG2(v)), FLOOR(LOG(3, v)) FROM events",
+                "3.0 10.0 6.0, 2.0 10.0 6.0, 8.0 29.0 18.0, 2.0 8.0 5.0, 15.0 50.0 31.0");
+    }
+
+    @Test
+    void replacesNoEmptyMatchThatAdjoinsThePreviousMatch() {
+        addRows("baaac 1 0, aa 2 1");
+
+        assertResults("SELECT REGEXP_REPLACE(k, 'a*', 'X') FROM events", "XbXcX, X");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void compilesCaseInsensitiveClassesOfAllCharacters() {
+        addRows("É 1 0, ᲀ 2 1, 7 3 2, Q 4 3");
+
+        assertResults("SELECT v FROM events WHERE REGEXP_LIKE(k, '(?i)[a-z\\x{80}-\\x{10ffff}]')", "1, 2, 4");
+        assertResults("SELECT v FROM events WHERE REGEXP_LIKE(k, '(?i)ᲀ|é')", "1, 2");
     }
 
     @Test

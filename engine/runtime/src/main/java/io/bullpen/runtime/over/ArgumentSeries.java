@@ -205,7 +205,7 @@ final class ArgumentSeries {
             if (readsEarlierRows(call)) {
                 Frame frame = call.frame();
                 boolean hasRange = frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED;
-                RangeFrameSizes range = hasRange ? getRange(frame.preceding()) : null;
+                RangeFrameSizes range = hasRange ? Objects.requireNonNull(times).getOrCreateRange(frame) : null;
                 results.add(
                         addColumn(call, new FrameBounds(frame, range, values, start, frameBuffer), earliestColumns));
             } else {

@@ -51,7 +51,8 @@ public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
         return control.updateCatalog(
                 new ClusterControl.Hold.Readers(table.name()),
                 (catalog, _) -> log.listOffsets(table.topic()).thenApply(offsets -> {
-                    List<Long> endOffsets = offsets.stream().map(OffsetRange::end).toList();
+                    List<Long> endOffsets =
+                            offsets.stream().map(OffsetRange::end).toList();
                     SchemaHistory end = table.hasWriterSchema()
                             ? SchemaHistory.EMPTY.withLenientEnd(endOffsets)
                             : SchemaHistory.ofLegacyEnd(endOffsets);

@@ -1,10 +1,9 @@
 package io.bullpen.session.rows;
 
-import java.util.Objects;
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.TypeKind;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.SqlScript;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package io.bullpen.session.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.sql.CopyOptions;
@@ -106,6 +107,8 @@ final class TextRecords implements CopyRecords {
                     : new byte[] {(byte) "\b\f\n\r\t\13".charAt(controlIndex)};
         }
         String octal = escape.group("octal");
-        return new byte[] {(byte) (octal != null ? Integer.parseInt(octal, 8) : Integer.parseInt(escape.group("hex"), 16))};
+        return new byte[] {
+            (byte) (octal != null ? Integer.parseInt(octal, 8) : Integer.parseInt(escape.group("hex"), 16))
+        };
     }
 }

@@ -23,7 +23,9 @@ final class AvroRows implements ReferenceFormat {
     @Override
     public Parser createParser(StreamTable table, SchemaHistory history) {
         String schema = table.options().get(FormatOptions.AVRO_SCHEMA);
-        return schema == null ? bytes -> parsePositionally(bytes, table) : AvroValues.createParser(schema, history.isLenient());
+        return schema == null
+                ? bytes -> parsePositionally(bytes, table)
+                : AvroValues.createParser(schema, history.isLenient());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.bullpen.reference.encoding;
 
-import java.util.Collections;
-import org.apache.avro.JsonProperties;
 import io.bullpen.data.Column;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.apache.avro.JsonProperties;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -136,7 +136,8 @@ final class AvroValues {
             case NULL -> true;
             case FIXED -> schema.getFixedSize() == 0;
             case RECORD ->
-                depth <= MAX_DEPTH && schema.getFields().stream().allMatch(field -> hasNoBytes(field.schema(), depth + 1));
+                depth <= MAX_DEPTH
+                        && schema.getFields().stream().allMatch(field -> hasNoBytes(field.schema(), depth + 1));
             default -> false;
         };
     }
@@ -149,7 +150,8 @@ final class AvroValues {
             }
             total += Math.min(count, Integer.MAX_VALUE - total);
         }
-        return new FieldValue.Sequence(Collections.<@Nullable FieldValue>nCopies((int) total, readValue(element, depth)));
+        return new FieldValue.Sequence(
+                Collections.<@Nullable FieldValue>nCopies((int) total, readValue(element, depth)));
     }
 
     private FieldValue readArray(Schema element, int depth) throws IOException {

@@ -37,7 +37,8 @@ record ConfluentRows(ReferenceFormat body, BiFunction<String, Boolean, Parser> p
             if (schema == null || !schema.type().equals(table.format().getRegistryType())) {
                 throw new IOException("the record names no schema of its format");
             }
-            return parsers.computeIfAbsent(readSchemaId(bytes), _ -> parserFactory.apply(schema.text(), history.isLenient()))
+            return parsers.computeIfAbsent(
+                            readSchemaId(bytes), _ -> parserFactory.apply(schema.text(), history.isLenient()))
                     .parseValue(Arrays.copyOfRange(bytes, BODY_START, bytes.length));
         };
     }

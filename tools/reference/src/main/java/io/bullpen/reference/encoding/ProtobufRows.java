@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class ProtobufRows implements ReferenceFormat {
     @Override
     public Parser createParser(StreamTable table, SchemaHistory history) {
-        List<FileDescriptor> files =
-                parseFiles(Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
-                        .text(), history.isLenient());
+        List<FileDescriptor> files = parseFiles(
+                Objects.requireNonNull(history.schemas().get(SchemaHistory.FILE_SCHEMA_ID))
+                        .text(),
+                history.isLenient());
         String name = table.options().get(FormatOptions.PROTOBUF_MESSAGE);
         Deque<Descriptor> candidates = new ArrayDeque<>();
         files.reversed().forEach(file -> candidates.addAll(file.getMessageTypes()));
@@ -67,8 +68,8 @@ final class ProtobufRows implements ReferenceFormat {
             if (!lenient && message.getOptions().getMapEntry()) {
                 throw new IOException("a map entry is not the type of a record");
             }
-            return new ProtobufValues(lenient).parseMessage(
-                    message, ByteString.copyFrom(bytes).substring(input.getTotalBytesRead()), 0);
+            return new ProtobufValues(lenient)
+                    .parseMessage(message, ByteString.copyFrom(bytes).substring(input.getTotalBytesRead()), 0);
         };
     }
 
@@ -132,8 +133,13 @@ final class ProtobufRows implements ReferenceFormat {
         if (!field.getLengthDelimitedList().isEmpty()) {
             ByteString bytes = field.getLengthDelimitedList().getLast();
             return kind == TypeKind.TIMESTAMP
-                    ? new ProtobufValues(/* lenient= */ false).parseMessage(
-                            TimestampProto.getDescriptor().getMessageTypes().getFirst(), bytes, 0)
+                    ? new ProtobufValues(/* lenient= */ false)
+                            .parseMessage(
+                                    TimestampProto.getDescriptor()
+                                            .getMessageTypes()
+                                            .getFirst(),
+                                    bytes,
+                                    0)
                     : FieldValue.ofUtf8(bytes.toByteArray());
         }
         return field.getFixed64List().isEmpty()

@@ -1,6 +1,5 @@
 package io.bullpen.reference.encoding;
 
-import java.util.regex.Pattern;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -18,6 +17,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses Protobuf messages. A malformed nested message is only an invalid value, because no column may read it. */
@@ -30,8 +30,8 @@ final class ProtobufValues {
         }
     }
 
-    private static final Pattern SCALAR_TYPES = Pattern.compile(
-            "\\.?(google\\.protobuf\\.(Timestamp|(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value)"
+    private static final Pattern SCALAR_TYPES =
+            Pattern.compile("\\.?(google\\.protobuf\\.(Timestamp|(Double|Float|U?Int(32|64)|Bool|String|Bytes)Value)"
                     + "|google\\.type\\.Date|confluent\\.type\\.Decimal)");
 
     private final boolean lenient;
@@ -40,7 +40,8 @@ final class ProtobufValues {
         this.lenient = lenient;
     }
 
-    @Nullable FieldValue parseMessage(Descriptor type, ByteString bytes, int depth) {
+    @Nullable
+    FieldValue parseMessage(Descriptor type, ByteString bytes, int depth) {
         try {
             return depth > PathStep.MAX_COUNT
                     ? new FieldValue.Invalid()
@@ -77,9 +78,8 @@ final class ProtobufValues {
             default ->
                 new FieldValue.Struct(
                         type.getFields().stream()
-                                .map(field -> new FieldValue.Member(
-                                        field.getName(),
-convertField(field, fields, depth)))
+                                .map(field ->
+                                        new FieldValue.Member(field.getName(), convertField(field, fields, depth)))
                                 .toList(),
                         false);
         };
@@ -88,8 +88,11 @@ convertField(field, fields, depth)))
     private @Nullable FieldValue convertField(FieldDescriptor field, List<WireField> fields, int depth) {
         boolean undefined = switch (field.getType()) {
             case ENUM -> field.getEnumType().isPlaceholder();
-            case MESSAGE -> field.getMessageType().isPlaceholder()
-                && !SCALAR_TYPES.matcher(field.getMessageType().getFullName()).matches();
+            case MESSAGE ->
+                field.getMessageType().isPlaceholder()
+                        && !SCALAR_TYPES
+                                .matcher(field.getMessageType().getFullName())
+                                .matches();
             default -> false;
         };
         if (undefined && !lenient) {

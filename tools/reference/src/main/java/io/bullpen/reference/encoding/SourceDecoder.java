@@ -76,7 +76,8 @@ public final class SourceDecoder {
         List<@Nullable FieldValue> legacyFields = history.isLegacyRecord(partition, record.offset())
                 ? LegacyFields.parseFields(bytes, table, history)
                 : List.of();
-        ReferenceFormat.Parser recordParser = history.isLenientRecord(partition, record.offset()) ? lenientParser : parser;
+        ReferenceFormat.Parser recordParser =
+                history.isLenientRecord(partition, record.offset()) ? lenientParser : parser;
         // An Avro table of release 0.1.0 reads its fields by position, and so cannot have gained one.
         FieldValue root =
                 !legacyFields.isEmpty() && table.format() == DataFormat.AVRO ? null : recordParser.parseValue(bytes);

@@ -3,6 +3,7 @@ package io.bullpen.reference.encoding;
 import com.google.protobuf.AnyProto;
 import com.google.protobuf.ApiProto;
 import com.google.protobuf.DescriptorProtos;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
@@ -28,7 +29,6 @@ import com.google.type.PhoneNumberProto;
 import com.google.type.PostalAddressProto;
 import com.google.type.QuaternionProto;
 import com.google.type.TimeOfDayProto;
-import com.google.protobuf.Descriptors.FileDescriptor;
 import java.util.List;
 
 /** The files in {@code google/protobuf} and {@code google/type}, which Confluent's serializers do not register. */

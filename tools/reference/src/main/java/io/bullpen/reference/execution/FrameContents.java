@@ -15,7 +15,7 @@ final class FrameContents {
     private final OverCall call;
     /** Oldest first. An unbounded frame never removes a value, and so keeps only its first. */
     private final Deque<Object> values = new ArrayDeque<>(1);
-    /** The event times of {@link #values} in a RANGE frame, and null in a ROWS frame. */
+    /** The sort keys of {@link #values} in a RANGE frame, and null in a ROWS frame. */
     private final @Nullable Deque<Long> times;
     /** Null for the functions that select a value by its position. */
     private final @Nullable RunningAggregate aggregate;
@@ -59,11 +59,17 @@ final class FrameContents {
 
     private void advanceStart(long timeNanos) {
         if (times != null) {
-            times.addLast(timeNanos);
+            Frame.StartRange range = call.frame().startRange();
+            long precedingNanos = range == null ? call.frame().preceding() : range.precedingNanos();
+            times.addLast(
+                    range == null
+                            ? timeNanos
+                            : new WindowCalendar(range.window())
+                                    .listWindows(timeNanos)
+                                    .getFirst()
+                                    .startNanos());
             // The distance between two times can exceed the signed range.
-            while (Long.compareUnsigned(
-                            timeNanos - times.getFirst(), call.frame().preceding())
-                    > 0) {
+            while (Long.compareUnsigned(times.getLast() - times.getFirst(), precedingNanos) > 0) {
                 times.removeFirst();
                 removeOldestValue();
             }

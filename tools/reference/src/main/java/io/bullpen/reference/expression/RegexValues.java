@@ -3,6 +3,7 @@ package io.bullpen.reference.expression;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import io.bullpen.data.EvaluationError;
+import io.bullpen.data.RegexCompiler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +13,7 @@ record RegexValues(Pattern pattern) {
     private static final int MAX_REPLACEMENT_COUNT = 1_000;
 
     RegexValues(String pattern) {
-        this(Pattern.compile(pattern));
+        this(RegexCompiler.compilePattern(pattern));
     }
 
     boolean hasMatch(String text) {
@@ -24,7 +25,8 @@ record RegexValues(Pattern pattern) {
         return matcher.find() ? Objects.toString(matcher.group((int) group), "") : "";
     }
 
-    Object replaceMatches(String text, String replacement) {
+    /** Unless {@code legacy}, an empty match at the end of the previous match does not count. */
+    Object replaceMatches(String text, String replacement, boolean legacy) {
         List<String> parts = new ArrayList<>();
         Matcher matcher = pattern.matcher(text);
         int end = 0;
@@ -37,6 +39,9 @@ record RegexValues(Pattern pattern) {
                 break;
             }
             start = matcher.start();
+            if (!legacy && matchCount > 0 && start == end && matcher.group().isEmpty()) {
+                continue;
+            }
             if (++matchCount > MAX_REPLACEMENT_COUNT) {
                 return EvaluationError.OVERFLOW;
             }

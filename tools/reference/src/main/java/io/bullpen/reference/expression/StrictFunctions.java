@@ -5,6 +5,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -69,6 +70,7 @@ final class StrictFunctions {
             case EXP -> defineApproximate(StrictMath::exp);
             case LN -> defineApproximate(StrictMath::log);
             case LOG10 -> defineApproximate(StrictMath::log10);
+            case LOG -> values -> computeLogarithm((Double) values[0], (Double) values[1]);
             case POWER -> values -> ExactNumbers.checkDouble(StrictMath.pow((Double) values[0], (Double) values[1]));
             case LIKE -> {
                 List<Object> literals = listTrailingLiterals(call);
@@ -81,6 +83,7 @@ final class StrictFunctions {
                         Arrays.stream(values).map(String.class::cast).toList(), "");
             case UPPER -> values -> ((String) values[0]).toUpperCase(Locale.ROOT);
             case LOWER -> values -> ((String) values[0]).toLowerCase(Locale.ROOT);
+            case FOLD_CASE -> values -> TextValues.foldCase((String) values[0]);
             case CHAR_LENGTH -> values -> ((String) values[0]).codePoints().count();
             case SUBSTRING ->
                 values -> TextValues.extractSubstring(
@@ -102,8 +105,13 @@ final class StrictFunctions {
                         call,
                         (regex, values) ->
                                 regex.extractGroup((String) values[0], values.length > 2 ? (Long) values[2] : 0));
-            case REGEXP_REPLACE ->
-                defineRegex(call, (regex, values) -> regex.replaceMatches((String) values[0], (String) values[2]));
+            case REGEXP_REPLACE, LEGACY_REGEXP_REPLACE ->
+                defineRegex(
+                        call,
+                        (regex, values) -> regex.replaceMatches(
+                                (String) values[0],
+                                (String) values[2],
+                                call.function() == ScalarFunction.LEGACY_REGEXP_REPLACE));
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
             case FROM_UTC_TIMESTAMP -> values -> TimeValues.convertToZone((Long) values[0], (String) values[1]);
@@ -129,6 +137,22 @@ final class StrictFunctions {
         }
         return values -> ExactNumbers.fitToType(
                 exact.apply(ExactNumbers.toExact(values[0]), ExactNumbers.toExact(values[1])), type);
+    }
+
+    private static Object computeLogarithm(double base, double number) {
+        if (base == 1) {
+            return EvaluationError.DIVISION_BY_ZERO;
+        }
+        double logarithm = base > 0 ? StrictMath.log(number) / StrictMath.log(base) : Double.NaN;
+        double nearest = Math.rint(logarithm);
+        double power = StrictMath.pow(base, nearest);
+        if (base > 1 ? number >= power : number <= power) {
+            logarithm = Math.max(logarithm, nearest);
+        }
+        if (base > 1 ? number <= power : number >= power) {
+            logarithm = Math.min(logarithm, nearest);
+        }
+        return ExactNumbers.checkDouble(logarithm);
     }
 
     private static Function<Object[], Object> checkDivisor(Function<Object[], Object> division) {

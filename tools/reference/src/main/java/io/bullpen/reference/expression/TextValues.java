@@ -49,6 +49,12 @@ final class TextValues {
         return joinCodePoints(text.codePoints().skip(skippedCount).limit(keptCount));
     }
 
+    static String foldCase(String text) {
+        return joinCodePoints(text.codePoints()
+                .map(codePoint -> codePoint == 'ı' ? codePoint : Character.toUpperCase(codePoint))
+                .map(Character::toLowerCase));
+    }
+
     static String trimLeading(String text, String characters) {
         return joinCodePoints(text.codePoints().dropWhile(codePoint -> characters.indexOf(codePoint) >= 0));
     }

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.frame;
 
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.history.RingEntries;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
 public final class RangeFrameSizes {
@@ -20,6 +22,10 @@ public final class RangeFrameSizes {
     private static final int LOOKAHEAD_COUNT = 4;
 
     private final long precedingNanos;
+
+    /** If not null, the rows are results of these windows, and distances are those between their starts. */
+    private final @Nullable WindowGrid windows;
+
     private final ArgumentValues times;
     private final KeyRecords records;
     /** The size of each key's last frame, where the search resumes. It is 0 after a restore. */
@@ -35,7 +41,8 @@ public final class RangeFrameSizes {
         long[] leavingTimes = {};
     }
 
-    RangeFrameSizes(long precedingNanos, ArgumentValues times) {
+    RangeFrameSizes(long precedingNanos, @Nullable WindowGrid windows, ArgumentValues times) {
+        this.windows = windows;
         this.precedingNanos = precedingNanos;
         this.times = times;
         records = times.getKeys().getRecords();
@@ -82,7 +89,9 @@ public final class RangeFrameSizes {
             int start = runs.getStart(run) - borrowed.previousSizes[run];
             int end = runs.getEnd(run);
             maxSize = Math.max(maxSize, end - start);
-            if (runs.getLength(run) >= MIN_LONG_RUN_LENGTH
+            if (windows != null) {
+                searchWindowStarts(windows, cursor, start, runs.getStart(run), end, sizes);
+            } else if (runs.getLength(run) >= MIN_LONG_RUN_LENGTH
                     && hasSmallSpan(cursor.getWord(start), blockTimes[end - 1])) {
                 searchLongRun(copyLeavingTimes(cursor, start, end), start, runs.getStart(run), end, blockTimes, sizes);
             } else {
@@ -90,6 +99,19 @@ public final class RangeFrameSizes {
             }
             borrowed.lastSizes[run] = sizes[end - 1];
             records.setField(runs.getKeyId(run), lastSizeField, sizes[end - 1]);
+        }
+    }
+
+    private void searchWindowStarts(
+            WindowGrid grid, RunCursor cursor, int firstStart, int firstRow, int endRow, int[] sizes) {
+        int start = firstStart;
+        for (int row = firstRow; row < endRow; row++) {
+            long startNanos = grid.findResultStartNanos(cursor.getWord(row));
+            while (Long.compareUnsigned(startNanos - grid.findResultStartNanos(cursor.getWord(start)), precedingNanos)
+                    > 0) {
+                start++;
+            }
+            sizes[row] = row + 1 - start;
         }
     }
 

@@ -1,6 +1,8 @@
 package io.bullpen.runtime.over.frame;
 
 import io.bullpen.data.ByteReader;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.KeyRuns;
@@ -11,6 +13,8 @@ import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -22,6 +26,10 @@ public final class TimeRanges {
     private final ArgumentValues times;
     private final HistoryCodec codec;
     private final NavigableMap<Long, RangeFrameSizes> rangesByLength = new TreeMap<>();
+
+    /** Each lies within one of {@link #rangesByLength}, which alone decide what is retained. */
+    private final Map<Frame.StartRange, RangeFrameSizes> startRanges = new LinkedHashMap<>();
+
     private int[] lastPeers = {};
     private boolean hasPeers;
 
@@ -33,7 +41,17 @@ public final class TimeRanges {
     }
 
     public RangeFrameSizes getOrCreateRange(long precedingNanos) {
-        return rangesByLength.computeIfAbsent(precedingNanos, _ -> new RangeFrameSizes(precedingNanos, times));
+        return rangesByLength.computeIfAbsent(precedingNanos, _ -> new RangeFrameSizes(precedingNanos, null, times));
+    }
+
+    /** Requires a bounded RANGE frame. */
+    public RangeFrameSizes getOrCreateRange(Frame frame) {
+        RangeFrameSizes enclosing = getOrCreateRange(frame.preceding());
+        return frame.startRange() == null
+                ? enclosing
+                : startRanges.computeIfAbsent(
+                        frame.startRange(),
+                        range -> new RangeFrameSizes(range.precedingNanos(), new WindowGrid(range.window()), times));
     }
 
     /** Returns false if all RANGE frames are unbounded, so that no time is retained. */
@@ -60,6 +78,7 @@ public final class TimeRanges {
         findLastPeers(keys.getRuns(), times.getBlock().getWords());
         if (hasRanges()) {
             rangesByLength.values().forEach(RangeFrameSizes::computeSizes);
+            startRanges.values().forEach(RangeFrameSizes::computeSizes);
             times.finishBlock(rangesByLength.lastEntry().getValue().getLastSizes());
         }
     }
@@ -101,6 +120,7 @@ public final class TimeRanges {
 
     public void clearKey(int keyId) {
         rangesByLength.values().forEach(range -> range.clearKey(keyId));
+        startRanges.values().forEach(range -> range.clearKey(keyId));
         history.trimKey(keyId, 0);
     }
 
