@@ -57,7 +57,7 @@ public final class BrokerProperties {
         setProperty("offsets.topic.replication.factor", replicaCount);
         setProperty("transaction.state.log.replication.factor", replicaCount);
         setProperty("transaction.state.log.min.isr", minInSyncCount);
-        if (!replicated) {
+        if (!replicated || settings.sync()) {
             // Bullpen makes a topic with one replica sync each write, unless the broker sets an interval.
             setProperty("log.flush.interval.messages", settings.sync() ? 1 : Long.MAX_VALUE);
         }

@@ -1,5 +1,6 @@
 package io.bullpen.broker;
 
+import java.util.Locale;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -11,7 +12,7 @@ import java.util.stream.IntStream;
  * The settings of one node that is both a broker and a KRaft controller.
  *
  * @param quorum {@code id@host:controllerPort} of every broker, including this one
- * @param sync true to sync each write to disk before acknowledging it, unless three replicas hold it
+ * @param sync true to sync each write to disk before acknowledging it
  * @param properties Kafka settings that override the defaults
  */
 public record BrokerSettings(
@@ -58,6 +59,16 @@ public record BrokerSettings(
                         false,
                         Map.of("controlled.shutdown.enable", "false")))
                 .toList();
+    }
+
+    /** Returns true unless {@code quorum} has several brokers, each with a host of its own. */
+    public static boolean isSyncNeeded(List<String> quorum) {
+        long hostCount = quorum.stream()
+                .map(voter -> voter.replaceAll("^.*@|:[0-9]+$", "").toLowerCase(Locale.ROOT))
+                .filter(host -> !host.matches("localhost|127\\.[0-9.]+|\\[?::1]?"))
+                .distinct()
+                .count();
+        return quorum.size() == 1 || hostCount < quorum.size();
     }
 
     /** Returns the {@code host:port} that clients connect to. */

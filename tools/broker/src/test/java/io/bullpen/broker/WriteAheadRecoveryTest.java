@@ -63,6 +63,22 @@ class WriteAheadRecoveryTest {
     }
 
     @Test
+    void restoresNoDeletedSegment() throws Exception {
+        BrokerSettings original = createSettings("original", Map.of("log.cleaner.backoff.ms", "3600000"));
+        try (var _ = Broker.start(original)) {
+            createProbe(original).writeAndRead(ROLLING_ROUND_COUNT);
+            copyFiles(original.dataDirectory(), Map.of());
+        }
+        // Retention deletes the oldest segment, whose records are still in the write-ahead file.
+        Path deleted = listFiles(getCopyDirectory().resolve("probe.acks-all-0"), ".*\\.log").getFirst();
+        Files.delete(deleted);
+
+        try (var _ = Broker.start(createSettings("copy", Map.of()))) {
+            assertThat(deleted).doesNotExist();
+        }
+    }
+
+    @Test
     void refusesDamageBeforeTheLastFile() throws IOException {
         BrokerSettings settings = createSettings("original", Map.of());
         Files.createDirectories(settings.dataDirectory());

@@ -44,8 +44,8 @@ public final class BrokerCommand implements Callable<Integer> {
             names = "--sync",
             arity = "1",
             paramLabel = "BOOLEAN",
-            description = "Sync each write to disk, unless three replicas hold it.")
-    private boolean sync = true;
+            description = "Sync each write to disk. Default: true, unless --quorum has three or more brokers on separate hosts.")
+    private @Nullable Boolean sync;
 
     @Option(
             names = "--broker-config",
@@ -66,7 +66,7 @@ public final class BrokerCommand implements Callable<Integer> {
         Map<String, String> overrides = new TreeMap<>(PropertiesFile.readProperties(propertiesFile));
         overrides.putAll(Objects.requireNonNullElse(properties, Map.of()));
         BrokerSettings settings =
-                new BrokerSettings(id, dataDirectory, host, port, controllerPort, voters, sync, overrides);
+                new BrokerSettings(id, dataDirectory, host, port, controllerPort, voters, Objects.requireNonNullElse(sync, BrokerSettings.isSyncNeeded(voters)), overrides);
         if (!insecure && !settings.isSecured()) {
             lifecycle.checkLoopback(
                     "map every listener to SASL_SSL in listener.security.protocol.map, or pass --insecure");

@@ -151,7 +151,7 @@ final class TestCluster implements Closeable {
             quorum.add("%d@%s:%d".formatted(index + 1, hosts.getLast().address(), controllerPorts[index]));
         }
         List<String> program = options.kafkaLibraries == null
-                ? List.of(BullpenCommand.class.getName(), "broker", "--insecure")
+                ? List.of(BullpenCommand.class.getName(), "broker", "--insecure", "--sync=false")
                 : List.of(StockBroker.class.getName(), "--libraries=" + options.kafkaLibraries);
         for (int index = 0; index < BROKER_COUNT; index++) {
             int port = allocatePort();

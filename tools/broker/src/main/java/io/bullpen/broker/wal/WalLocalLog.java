@@ -1,5 +1,7 @@
 package io.bullpen.broker.wal;
 
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.utils.Utils;
 import java.io.IOException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -45,6 +47,13 @@ final class WalLocalLog extends LocalLog {
     public LogSegment roll(Long expectedNextOffset) {
         if (syncedEnd.messageOffset < logEndOffset()) {
             writeAheadLog.awaitSync();
+        }
+        try {
+            // A replay takes a missing segment for deleted if it has a successor, so names become durable in order.
+            Utils.flushDirIfExists(dir().toPath());
+        } catch (IOException e) {
+            logDirFailureChannel().maybeAddOfflineLogDir(parentDir(), "cannot sync " + dir(), e);
+            throw new KafkaStorageException("cannot sync " + dir(), e);
         }
         return super.roll(expectedNextOffset);
     }

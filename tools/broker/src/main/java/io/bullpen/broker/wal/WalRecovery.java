@@ -1,5 +1,8 @@
 package io.bullpen.broker.wal;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.Stream;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.File;
@@ -29,6 +32,7 @@ final class WalRecovery implements Closeable {
 
     private final Map<PartitionId, File> partitionDirectories = new HashMap<>();
     private final Map<File, FileChannel> segments = new HashMap<>();
+    private final Set<File> deletedSegments = new HashSet<>();
 
     private record PartitionId(Uuid topicId, int partition) {}
 
@@ -97,8 +101,8 @@ final class WalRecovery implements Closeable {
         File file = LogFileUtils.logFile(directory, entry.baseOffset());
         FileChannel segment = segments.get(file);
         if (segment == null) {
-            if (entry.position() > 0 && !file.exists()) {
-                // A checkpoint has synced the file's name, so retention deleted it.
+            if (deletedSegments.contains(file) || isDeleted(file, entry)) {
+                deletedSegments.add(file);
                 return;
             }
             segment = FileChannel.open(
@@ -110,6 +114,22 @@ final class WalRecovery implements Closeable {
         Utils.readFully(segment, stored, entry.position());
         if (!stored.flip().equals(entry.records())) {
             Utils.writeFully(segment.position(entry.position()), entry.records().duplicate());
+        }
+    }
+
+    /**
+     * Returns true if {@code segment} is missing although its name was durable. A checkpoint has synced the name if
+     * {@code firstEntry} is not at its start, and a roll has if a later segment exists. Kafka rolls before it deletes the last one.
+     */
+    private static boolean isDeleted(File segment, WalEntry firstEntry) throws IOException {
+        if (segment.exists()) {
+            return false;
+        }
+        try (Stream<Path> siblings = Files.list(segment.toPath().getParent())) {
+            return firstEntry.position() > 0
+                    || siblings.map(Path::toFile)
+                            .filter(LogFileUtils::isLogFile)
+                            .anyMatch(file -> LogFileUtils.offsetFromFile(file) > firstEntry.baseOffset());
         }
     }
 

@@ -1,0 +1,30 @@
+package io.bullpen.broker;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BrokerPropertiesTest {
+    @Test
+    void syncsEachWriteOfReplicatedBroker() {
+        List<String> quorum = List.of("1@127.0.0.1:2", "2@127.0.0.1:4", "3@127.0.0.1:6");
+        var settings = new BrokerSettings(1, Path.of("unused"), "127.0.0.1", 1, 2, quorum, /* sync= */ true, Map.of());
+
+        assertThat(BrokerProperties.buildProperties(settings)).containsEntry("log.flush.interval.messages", "1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1@a:1, true",
+        "1@a:1 2@a:2 3@b:1, true",
+        "1@127.0.0.1:1 2@127.0.0.2:1 3@localhost:2, true",
+        "1@a:1 2@b:1 3@c:1, false"
+    })
+    void needsSyncUnlessReplicasHaveSeparateHosts(String quorum, boolean expected) {
+        assertThat(BrokerSettings.isSyncNeeded(List.of(quorum.split(" ")))).isEqualTo(expected);
+    }
+}
