@@ -175,11 +175,23 @@ public final class KafkaLogService implements LogService {
      * Gives the topics whose names start with {@code prefix} enough replicas, the settings that keep acknowledged records,
      * and their {@code requiredSettings}. Completes when the new replicas are in sync, which can take long.
      */
-    public CompletableFuture<Void> correctTopics(
+    public CompletableFuture<TopicCorrector.Basis> correctTopics(
             String prefix, Function<String, Map<String, String>> requiredSettings) {
-        return CompletableFuture.runAsync(
+        return CompletableFuture.supplyAsync(
                 () -> new TopicCorrector(admin, topic -> topic.startsWith(prefix)).correctTopics(requiredSettings),
                 Thread::startVirtualThread);
+    }
+
+    /** Repeats a correction that had {@code basis} whenever a broker joins or a topic settles, until its basis is final. */
+    public CompletableFuture<Void> completeCorrection(
+            TopicCorrector.Basis basis, String prefix, Function<String, Map<String, String>> requiredSettings) {
+        return basis.isFinal()
+                ? CompletableFuture.allOf()
+                : CompletableFuture.runAsync(
+                                () -> new TopicCorrector(admin, topic -> topic.startsWith(prefix)).awaitProgress(basis),
+                                Thread::startVirtualThread)
+                        .thenCompose(_ -> correctTopics(prefix, requiredSettings))
+                        .thenCompose(next -> completeCorrection(next, prefix, requiredSettings));
     }
 
     /** Completes when each topic that {@code topicFilter} accepts has {@code settings}. */

@@ -43,8 +43,17 @@ final class BrokerCluster implements AutoCloseable {
     private final Map<Integer, Broker> brokers = new ConcurrentHashMap<>();
 
     BrokerCluster(List<BrokerSettings> settings) {
+        this(settings, settings.size());
+    }
+
+    /** Starts only the first {@code startedCount} brokers. */
+    BrokerCluster(List<BrokerSettings> settings, int startedCount) {
         this.settings = settings;
-        runForEachBroker(this::startBroker);
+        runForEachBroker(id -> {
+            if (id < startedCount) {
+                startBroker(id);
+            }
+        });
         log = openService(Map.of());
     }
 

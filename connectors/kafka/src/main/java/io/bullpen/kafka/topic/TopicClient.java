@@ -40,6 +40,10 @@ public record TopicClient(BrokerSession session, String topic) {
                     .mapToInt(partition -> partition.replicaNodes().size())
                     .min()
                     .orElseThrow();
+            int settledCount = metadata.partitions().stream()
+                    .mapToInt(partition -> TopicDurability.countSettledReplicas(partition.replicaNodes().size(), partition.isrNodes().size()))
+                    .min()
+                    .orElseThrow();
             int minInSyncCount = Math.min(
                     replicaCount,
                     Integer.parseInt(settings.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1")));
@@ -53,7 +57,7 @@ public record TopicClient(BrokerSession session, String topic) {
                             .contains(TopicConfig.CLEANUP_POLICY_COMPACT),
                     Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "-1")),
                     Long.parseLong(settings.getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")),
-                    new TopicDurability(replicaCount, settings)
+                    new TopicDurability(settledCount, settings)
                             .listMissingSafeguards(response.brokers().size()),
                     inSync,
                     metadata.partitions().stream()

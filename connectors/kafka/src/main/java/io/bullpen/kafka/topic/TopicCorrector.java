@@ -1,5 +1,8 @@
 package io.bullpen.kafka.topic;
 
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MonotonicTime;
 import java.util.ArrayList;
@@ -35,30 +38,63 @@ import org.slf4j.LoggerFactory;
 public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
     private static final Logger LOG = LoggerFactory.getLogger(TopicCorrector.class);
     private static final int POLL_MILLIS = 500;
+    private static final int PROGRESS_POLL_MILLIS = 5000;
+
+    /**
+     * The state of Kafka that a correction had to assume.
+     *
+     * @param unsettledTopics those with a replica that was not in sync, and so possibly in a reassignment
+     */
+    public record Basis(int brokerCount, Set<String> unsettledTopics) {
+        /** Returns false if more brokers, or the end of a reassignment, could call for another correction. */
+        public boolean isFinal() {
+            return brokerCount >= TopicDurability.SAFE_REPLICA_COUNT && unsettledTopics.isEmpty();
+        }
+    }
 
     /** Returns when the topics are durable and have their {@code requiredSettings}. */
-    public void correctTopics(Function<String, Map<String, String>> requiredSettings) {
+    public Basis correctTopics(Function<String, Map<String, String>> requiredSettings) {
         while (true) {
             List<TopicDescription> topics = describeTopics();
-            Collection<Node> brokers = awaitResult(
-                            "list the brokers", admin.describeCluster().nodes())
-                    .orElseThrow();
+            Collection<Node> brokers = listBrokers();
             // The safe settings depend on the number of replicas.
             if (addReplicas(topics, brokers)
                     && correctSettings(
                             topics,
-                            (topic, settings) ->
-                                    listCorrections(topic, settings, requiredSettings.apply(topic.name())))) {
-                return;
+                            (topic, configuration) -> listCorrections(topic, configuration, requiredSettings.apply(topic.name())))) {
+ return new Basis(brokers.size(), selectUnsettledTopics(topics));
             }
             MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
         }
     }
 
+    /** Returns when Kafka has more brokers than {@code basis}, or one of its unsettled topics has settled. */
+    public void awaitProgress(Basis basis) {
+        boolean hasProgress = false;
+        while (!hasProgress) {
+            hasProgress = listBrokers().size() > basis.brokerCount()
+                    || (!basis.unsettledTopics().isEmpty()
+                            && !selectUnsettledTopics(describeTopics()).containsAll(basis.unsettledTopics()));
+            // The last delay lets the topic creations complete that still assumed fewer brokers.
+            MonotonicTime.INSTANCE.sleep(PROGRESS_POLL_MILLIS);
+        }
+    }
+
     public void applySettings(Map<String, String> expected) {
-        while (!correctSettings(describeTopics(), (_, settings) -> listDifferences(settings, expected))) {
+        while (!correctSettings(describeTopics(), (_, configuration) -> listDifferences(readSettings(configuration), expected))) {
             MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
         }
+    }
+
+    private Collection<Node> listBrokers() {
+        return awaitResult("list the brokers", admin.describeCluster().nodes()).orElseThrow();
+    }
+
+    private static Set<String> selectUnsettledTopics(List<TopicDescription> topics) {
+        return topics.stream()
+                .filter(topic -> topic.partitions().stream().anyMatch(partition -> partition.isr().size() < partition.replicas().size()))
+                .map(TopicDescription::name)
+                .collect(Collectors.toSet());
     }
 
     private List<TopicDescription> describeTopics() {
@@ -73,14 +109,14 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
     /** Returns true if no topic needed a change. */
     private boolean correctSettings(
             List<TopicDescription> topics,
-            BiFunction<TopicDescription, Map<String, String>, Map<String, String>> correctionFinder) {
+            BiFunction<TopicDescription, Config, Map<String, String>> correctionFinder) {
         var configurations = admin.describeConfigs(
-                        topics.stream().map(TopicCorrector::getResource).toList())
+                        topics.stream().map(TopicCorrector::getResource).toList(), new DescribeConfigsOptions().includeSynonyms(true))
                 .values();
         Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
         for (TopicDescription topic : topics) {
             awaitResult("describe the topics", Objects.requireNonNull(configurations.get(getResource(topic))))
-                    .map(configuration -> correctionFinder.apply(topic, readSettings(configuration)))
+                    .map(configuration -> correctionFinder.apply(topic, configuration))
                     .filter(corrections -> !corrections.isEmpty())
                     .ifPresent(corrections -> changes.put(getResource(topic), buildOperations(topic, corrections)));
         }
@@ -104,14 +140,31 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
     }
 
     private static Map<String, String> listCorrections(
-            TopicDescription topic, Map<String, String> settings, Map<String, String> required) {
-        int replicaCount = topic.partitions().stream()
-                .mapToInt(partition -> partition.replicas().size())
+            TopicDescription topic, Config configuration, Map<String, String> required) {
+        Map<String, String> settings = readSettings(configuration);
+        int settledCount = topic.partitions().stream()
+                .mapToInt(partition -> TopicDurability.countSettledReplicas(partition.replicas().size(), partition.isr().size()))
                 .min()
                 .orElseThrow();
-        Map<String, String> corrections = new TopicDurability(replicaCount, settings).listCorrections();
+        int listedCount = topic.partitions().stream()
+                .mapToInt(partition -> partition.replicas().size())
+                .max().orElseThrow();
+        TopicDurability durability = new TopicDurability(settledCount, settings);
+        Map<String, String> corrections = durability.listCorrections();
+        durability.findLowerMinInSync(listedCount, readDefaultMinInSync(configuration))
+                .ifPresent(count -> corrections.put(TopicDurability.MIN_IN_SYNC, count.toString()));
         corrections.putAll(listDifferences(settings, required));
         return corrections;
+    }
+
+    /** Returns the {@code min.insync.replicas} that the topic would have without a setting of its own. */
+    private static int readDefaultMinInSync(Config configuration) {
+        return Stream.ofNullable(configuration.get(TopicDurability.MIN_IN_SYNC))
+                .flatMap(entry -> entry.synonyms().stream())
+                .filter(synonym -> synonym.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+                .mapToInt(synonym -> Integer.parseInt(synonym.value()))
+                .findFirst()
+                .orElse(1);
     }
 
     /** Returns the {@code expected} settings for which the cluster shows another value. */

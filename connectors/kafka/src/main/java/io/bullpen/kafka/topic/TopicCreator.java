@@ -73,6 +73,7 @@ public final class TopicCreator {
 
     /** Returns the topics that now exist, and fails the other creations. */
     private List<String> requestCreation(List<Creation> creations) {
+        negotiator.updateBrokerCount();
         Map<String, TopicLayout> layouts = new LinkedHashMap<>();
         for (Creation creation : creations) {
             layouts.computeIfAbsent(creation.topic(), topic -> negotiator.chooseLayout(topic, creation.layout()));

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.topic;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,24 @@ record TopicDurability(int replicaCount, Map<String, String> settings) {
     /** A flush interval that an operator has set is a decision, even if it has Kafka's default value. */
     static boolean isConfigured(String name, @Nullable String value, boolean isKafkaDefault) {
         return value != null && !(isKafkaDefault && name.equals(FLUSH_INTERVAL));
+    }
+
+    /**
+     * Returns the number of replicas from which to derive a partition's settings. During a reassignment, Kafka lists the
+     * old and the new replicas together, until the new ones are in sync. So only a list that is all in sync is certain.
+     */
+    static int countSettledReplicas(int listedCount, int inSyncCount) {
+        return inSyncCount == listedCount ? listedCount : Math.min(listedCount, SAFE_REPLICA_COUNT);
+    }
+
+    /**
+     * Returns a lower {@code min.insync.replicas} if the failure of one of {@code listedCount} replicas would stop all
+     * writes, and neither safety nor the cluster's {@code defaultCount} requires that.
+     */
+    Optional<Integer> findLowerMinInSync(int listedCount, int defaultCount) {
+        int currentCount = Integer.parseInt(settings.getOrDefault(MIN_IN_SYNC, "1"));
+        int requiredCount = Math.max(defaultCount, listedCount / 2 + 1);
+        return currentCount >= listedCount && currentCount > requiredCount ? Optional.of(requiredCount) : Optional.empty();
     }
 
     /** Returns the safe value of each setting that matters, in the order of their names. */

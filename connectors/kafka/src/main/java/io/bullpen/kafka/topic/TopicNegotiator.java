@@ -1,5 +1,6 @@
 package io.bullpen.kafka.topic;
 
+import io.bullpen.kafka.client.MetadataCache;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MonotonicTime;
 import java.util.HashMap;
@@ -39,8 +40,20 @@ final class TopicNegotiator {
     private final Map<TopicLayout, TopicLayout> acceptedByRequested = new HashMap<>();
     private final Timer cacheTimer = MonotonicTime.INSTANCE.timer(CACHE_MILLIS);
 
+    private int brokerCount;
+
     TopicNegotiator(BrokerSession session) {
         this.session = session;
+    }
+
+    /** Discards the cached layouts if the number of brokers has changed, because it limits their replicas. */
+    void updateBrokerCount() {
+        MetadataCache metadata = session.getMetadata();
+        int currentCount = metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers().size();
+        if (currentCount != brokerCount) {
+            brokerCount = currentCount;
+            acceptedByRequested.clear();
+        }
     }
 
     /** Makes one attempt. If no form is acceptable, or the topic exists, the creation of the result reports that. */

@@ -1,5 +1,6 @@
 package io.bullpen.cli.node;
 
+import java.util.function.Function;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.Durations;
@@ -73,9 +74,11 @@ final class KafkaAccessCheck {
                 .thenCompose(_ -> log.openWriter(namespace.prefix() + ".access-check"))
                 .thenAccept(LogWriter::close)
                 .thenCompose(_ -> setSideOutputRetention(log, namespace));
-        CompletableFuture<Void> correction =
-                access.exceptionally(_ -> null).thenCompose(_ -> correctTopics(log, namespace));
-        var _ = correction.thenCompose(_ -> checkTransactionTopic(log)).whenComplete((_, _) -> log.close());
+        CompletableFuture<Void> correction = new CompletableFuture<>();
+        var _ = CompletableFuture.allOf(
+                        access.exceptionally(_ -> null).thenCompose(_ -> correctTopics(log, namespace, correction)),
+                        correction.thenCompose(_ -> checkTransactionTopic(log)))
+                .whenComplete((_, _) -> log.close());
         CompletableFuture<Void> timedCorrection = correction.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         awaitUnlessDegraded(
                 access.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS),
@@ -93,21 +96,30 @@ final class KafkaAccessCheck {
                         namespace::isSideOutputTopic, Map.of("retention.ms", sideOutputRetentionMillis.toString()));
     }
 
-    /** Repeats the correction until Kafka completes or refuses it. */
-    private CompletableFuture<Void> correctTopics(KafkaLogService log, Namespace namespace) {
+    /** Repeats the correction until Kafka completes or refuses it. {@code firstResult} gets the outcome for the present brokers. */
+    private CompletableFuture<Void> correctTopics(KafkaLogService log, Namespace namespace, CompletableFuture<Void> firstResult) {
         if (unsafeTopicAction == UnsafeTopicAction.KEEP) {
+            firstResult.complete(null);
             return CompletableFuture.allOf();
         }
-        return log.correctTopics(namespace.prefix() + ".", topic -> SystemTopics.getRequiredSettings(namespace, topic))
+        String prefix = namespace.prefix() + ".";
+        Function<String, Map<String, String>> requiredSettings = topic -> SystemTopics.getRequiredSettings(namespace, topic);
+        return log.correctTopics(prefix, requiredSettings)
+                .thenCompose(basis -> {
+                    firstResult.complete(null);
+                    return log.completeCorrection(basis, prefix, requiredSettings);
+                })
                 .exceptionallyCompose(failure -> {
                     LOGGER.warn(
                             "The settings of Bullpen's topics may be unsafe: {}",
                             Scope.unwrapFailure(failure).getMessage());
-                    return LogException.isRefusal(failure)
-                            ? CompletableFuture.failedFuture(failure)
-                            : CompletableFuture.allOf()
+                    if (LogException.isRefusal(failure)) {
+ firstResult.completeExceptionally(failure);
+ return CompletableFuture.failedFuture(failure);
+}
+return CompletableFuture.allOf()
                                     .thenComposeAsync(
-                                            _ -> correctTopics(log, namespace),
+                                            _ -> correctTopics(log, namespace, firstResult),
                                             CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
                 });
     }
