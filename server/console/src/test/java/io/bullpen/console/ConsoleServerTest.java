@@ -227,6 +227,11 @@ class ConsoleServerTest {
         }
 
         @Override
+        public String getLeaderToken() {
+            return "";
+        }
+
+        @Override
         public Optional<String> findForwardingAddress() {
             return Optional.empty();
         }

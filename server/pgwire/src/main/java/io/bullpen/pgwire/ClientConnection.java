@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of one connection, on its own virtual thread. */
 final class ClientConnection implements Runnable {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 60;
+    private static final long LEADER_CHECK_INTERVAL_MILLIS = 250;
     private static final long AUTHORIZATION_INTERVAL_MILLIS = 500;
 
     private final MessageChannel channel;
@@ -81,13 +82,35 @@ final class ClientConnection implements Runnable {
         if (authenticator != null && request instanceof StartupRequest.Connect) {
             handshake.checkEncrypted();
         }
+        // If the leader changes between these two calls, the new one refuses the token.
+        String leaderToken = service.getLeaderToken();
         Optional<String> leaderAddress = service.findForwardingAddress();
         if (leaderAddress.isPresent()) {
-            LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get(), getCredentials());
+            LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get(), leaderToken, getCredentials());
             forwarded = true;
+            closeOnLeaderChange(leaderToken);
         } else if (request instanceof StartupRequest.Connect connect) {
+            if (!connect.isAddressedTo(leaderToken)) {
+                throw LeaderProxy.createLeaderChangeError();
+            }
             serveSession(connect, handshakeTimeout);
         }
+    }
+
+    /** A paused or unreachable leader closes no connection. No error is sent, because a message may be half copied. */
+    private void closeOnLeaderChange(String leaderToken) {
+        Channel socket = channel.getSocket();
+        Future<?> leaderCheck = socket.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> {
+                            if (!service.getLeaderToken().equals(leaderToken)) {
+                                var _ = socket.close();
+                            }
+                        },
+                        LEADER_CHECK_INTERVAL_MILLIS,
+                        LEADER_CHECK_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+        var _ = socket.closeFuture().addListener(_ -> leaderCheck.cancel(false));
     }
 
     private void serveSession(StartupRequest.Connect request, Future<?> handshakeTimeout) throws InterruptedException {

@@ -28,11 +28,10 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
 
     /** Sends {@code request} to {@code address}, after which the event loop owns both sockets. */
     static void forwardConnection(
-            Channel client, StartupRequest request, String address, @Nullable Credentials credentials)
+            Channel client, StartupRequest request, String address, String leaderToken, @Nullable Credentials credentials)
             throws InterruptedException {
         if (request.forwarded()) {
-            throw new QueryException(
-                    SqlState.CANNOT_CONNECT_NOW, "the leader is changing; connect again in a few seconds");
+            throw createLeaderChangeError();
         }
         Channel leader = connectToLeader(client, address);
         client.eventLoop().execute(() -> {
@@ -44,9 +43,13 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
                 leader.pipeline().addFirst(new SslHandler(credentials.createClientEngine()));
             }
             client.pipeline().replace(MessageChannel.class, "proxy", new LeaderProxy(leader));
-            var _ = leader.writeAndFlush(request.encodeForwarded());
+            var _ = leader.writeAndFlush(request.encodeForwarded(leaderToken));
             client.pipeline().remove(FrameDecoder.class);
         });
+    }
+
+    static QueryException createLeaderChangeError() {
+        return new QueryException(SqlState.CANNOT_CONNECT_NOW, "the leader is changing; connect again in a few seconds");
     }
 
     private static Channel connectToLeader(Channel client, String address) throws InterruptedException {

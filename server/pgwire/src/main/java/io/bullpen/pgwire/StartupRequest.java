@@ -16,19 +16,19 @@ sealed interface StartupRequest {
 
     boolean forwarded();
 
-    /** Returns the message that repeats this request to the leader. */
-    ByteBuf encodeForwarded();
+    /** Returns the message that repeats this request to the leader that has {@code leaderToken}. */
+    ByteBuf encodeForwarded(String leaderToken);
 
     /** A request to cancel the statement of another connection. The mark is one byte after the key. */
     record Cancel(long key, boolean forwarded) implements StartupRequest {
         @Override
-        public ByteBuf encodeForwarded() {
-            return prependLength(
+        public ByteBuf encodeForwarded(String leaderToken) {
+ return prependLength(
                     Unpooled.buffer().writeInt(CANCEL_CODE).writeLong(key).writeByte(1));
         }
     }
 
-    /** A request for a session. The mark is an additional parameter. */
+    /** A request for a session. The mark is an additional parameter, whose value is the leader's token. */
     record Connect(Map<String, String> parameters) implements StartupRequest {
         private static final String FORWARDED_PARAMETER = "bullpen.forwarded";
 
@@ -37,6 +37,11 @@ sealed interface StartupRequest {
             Map<String, String> settings = new TreeMap<>(parameters);
             settings.keySet().removeAll(Set.of("user", "database", FORWARDED_PARAMETER));
             return settings;
+        }
+
+        /** Returns false if a standby has forwarded this request to another process than that with {@code leaderToken}. */
+        boolean isAddressedTo(String leaderToken) {
+            return parameters.getOrDefault(FORWARDED_PARAMETER, leaderToken).equals(leaderToken);
         }
 
         String getUser() {
@@ -49,10 +54,10 @@ sealed interface StartupRequest {
         }
 
         @Override
-        public ByteBuf encodeForwarded() {
-            ByteBuf body = Unpooled.buffer().writeInt(PROTOCOL_VERSION);
+        public ByteBuf encodeForwarded(String leaderToken) {
+ ByteBuf body = Unpooled.buffer().writeInt(PROTOCOL_VERSION);
             Map<String, String> markedParameters = new TreeMap<>(parameters);
-            markedParameters.put(FORWARDED_PARAMETER, "on");
+            markedParameters.put(FORWARDED_PARAMETER, leaderToken);
             markedParameters.forEach((name, value) -> {
                 BackendMessage.writeString(body, name);
                 BackendMessage.writeString(body, value);

@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -245,6 +246,32 @@ class JdbcClientTest {
                 statement.execute(CREATE_TABLE);
             }
             assertThat(leader.getCatalog().references()).containsKey("symbols");
+        }
+    }
+
+    @Test
+    void standbyClosesForwardedConnectionWhenLeaderChanges() throws Exception {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                TestCoordinator standby = new TestCoordinator()) {
+            standby.followLeader(leader);
+            Statement statement = standby.connect("").createStatement();
+            var execution = executor.submit(() -> statement.execute(TestCoordinator.SELECT_BLOCKED));
+            leader.blockedCursors.acquire();
+
+            standby.followLeader(standby);
+
+            assertThatThrownBy(() -> execution.get(20, TimeUnit.SECONDS)).hasCauseInstanceOf(SQLException.class);
+            leader.closedCursors.acquire();
+        }
+    }
+
+    @Test
+    void refusesConnectionForwardedToEarlierProcessAtItsAddress() {
+        try (TestCoordinator standby = new TestCoordinator()) {
+            standby.followLeader(leader);
+            leader.incarnation.incrementAndGet();
+
+            assertThatThrownBy(() -> standby.connect("")).hasMessageContaining("the leader is changing");
         }
     }
 

@@ -53,6 +53,7 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     /** Blocks before its first row. */
     static final String SELECT_BLOCKED = "SELECT blocked";
 
+    final AtomicLong incarnation = new AtomicLong();
     final AtomicLong producedRowCount = new AtomicLong();
     final Semaphore blockedCursors = new Semaphore(0);
     final Semaphore closedCursors = new Semaphore(0);
@@ -94,7 +95,16 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     }
 
     void followLeader(TestCoordinator leader) {
-        catalog.set(Catalog.EMPTY.apply(List.of(new LeaderEntry("other", "", "localhost:" + leader.getPort()))));
+        catalog.set(Catalog.EMPTY.apply(List.of(leader.createIdentity())));
+    }
+
+    private LeaderEntry createIdentity() {
+        return new LeaderEntry("other", "", "localhost:" + getPort(), incarnation.get());
+    }
+
+    @Override
+    public String getLeaderToken() {
+        return isLeader() ? createIdentity().formatToken() : engine.getLeaderToken();
     }
 
     @Override

@@ -77,11 +77,17 @@ public final class SqlEngine implements SqlService {
         control.getStatus().explainLogOutage().ifPresent(outage -> {
             throw new QueryException(SqlState.CANNOT_CONNECT_NOW, outage);
         });
-        LeaderEntry leader = control.getCatalog().leader();
+        LeaderEntry leader = control.findVerifiedLeader().orElse(null);
         if (leader == null) {
             throw new QueryException(
                     SqlState.CANNOT_CONNECT_NOW, "no coordinator leads yet; connect again in a few seconds");
         }
         return Optional.of(leader.sqlAddress());
+    }
+
+    @Override
+    public String getLeaderToken() {
+        LeaderEntry leader = control.getCatalog().leader();
+        return leader == null ? "" : leader.formatToken();
     }
 }

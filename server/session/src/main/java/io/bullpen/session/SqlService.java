@@ -13,4 +13,7 @@ public interface SqlService {
      * Throws a {@code QueryException} if no other coordinator is known to lead.
      */
     Optional<String> findForwardingAddress();
+
+    /** Returns a text that identifies the process which the catalog names as the leader, and is empty if there is none. */
+    String getLeaderToken();
 }

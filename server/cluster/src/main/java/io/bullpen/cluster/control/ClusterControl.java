@@ -1,5 +1,7 @@
 package io.bullpen.cluster.control;
 
+import java.util.Optional;
+import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -23,6 +25,11 @@ public interface ClusterControl {
     Catalog getCatalog();
 
     boolean isLeader();
+
+    /** Returns the catalog's leader, unless it may be the leader of a cluster of which this one is a copy. */
+    default Optional<LeaderEntry> findVerifiedLeader() {
+        return Optional.ofNullable(getCatalog().leader());
+    }
 
     /** Returns what the workers last reported. */
     ClusterStatus getStatus();

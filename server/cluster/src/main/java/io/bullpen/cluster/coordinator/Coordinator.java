@@ -1,5 +1,6 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -59,6 +60,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final Executor planningThread;
     private final Scope scope;
     private final CatalogLog catalogLog;
+    private final LeaderVerifier leaderVerifier;
     private final StatisticsStore statistics = new StatisticsStore();
     private final ProfileRequests profiles;
     private final LeaseMonitor lease = new LeaseMonitor();
@@ -79,10 +81,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
             Executor planningThread) {
         this.supervisor = supervisor;
         this.planningThread = planningThread;
-        identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress);
+        identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress, environment.scheduler().getEpochMillis());
         this.environment = environment;
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
+        leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         profiles = new ProfileRequests(environment, scope);
     }
 
@@ -104,6 +107,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     @Override
     public boolean isLeader() {
         return leader != null;
+    }
+
+    @Override
+    public Optional<LeaderEntry> findVerifiedLeader() {
+        return leaderVerifier.findLeader();
     }
 
     @Override
@@ -156,8 +164,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         Leader current = leader;
         if (message instanceof NodeMessage.ProfileReply reply) {
             profiles.onReply(reply);
-        } else if (current != null) {
+        } else if (current != null && message instanceof NodeMessage.HoldReply) {
             current.onMessage(message);
+        } else if (current != null
+                && message instanceof NodeMessage.LeaderEnvelope envelope
+                && envelope.leaderToken().equals(identity.formatToken())) {
+            current.onMessage(envelope.message());
         }
     }
 
@@ -179,6 +191,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                 SystemTopics.createClusterTopics(environment.log(), environment.namespace()),
                 _ -> {
                     catalogLog.start();
+                    leaderVerifier.start();
                     pollLease();
                 },
                 failure -> retryLater(failure, this::createTopics));
@@ -192,7 +205,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     long offset = offsets.getFirst().end();
                     lease.onLeaseOffset(offset);
                     LeaderEntry recorded = getCatalog().leader();
-                    boolean vacant = recorded == null ? offset == 0 : recorded.equals(identity);
+                    boolean vacant = recorded == null ? offset == 0 : recorded.isSameNode(identity);
                     if (vacant || lease.hasExpired(recorded)) {
                         startTerm();
                     } else {

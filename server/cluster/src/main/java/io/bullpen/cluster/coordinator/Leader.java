@@ -1,5 +1,9 @@
 package io.bullpen.cluster.coordinator;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.cluster.adaptation.SampleCollector;
@@ -36,6 +40,13 @@ final class Leader {
     private final UpdateQueue updates;
     private final QueryMeter meter = new QueryMeter();
     private final Map<Long, CompletableFuture<Catalog>> pendingResults = new TreeMap<>();
+    
+    /** The addresses whose heartbeats this term has received. Any other one in the catalog may belong to another cluster. */
+    private final Set<String> workerAddresses = new HashSet<>();
+
+    /** The catalog version after which a starting node needs a transaction. */
+    private long requestedVersion = -1;
+
     private long nextResultId;
     private long lastTickMillis;
     private volatile ClusterStatus status = new ClusterStatus(List.of());
@@ -51,11 +62,16 @@ final class Leader {
         this.writer = writer;
         membership = new Membership(term);
         samples = new SampleCollector(writer::getCatalog, statistics, term);
+        BiConsumer<String, NodeMessage> sender = (workerAddress, message) -> {
+            if (workerAddresses.contains(workerAddress)) {
+                environment.sendMessage(workerAddress, message);
+            }
+        };
         generations = new GenerationManager(
                 term,
                 membership,
                 new RecoveryReader(environment.log(), environment.namespace(), isolator),
-                environment::sendMessage,
+                sender,
                 this::startNextTransaction);
         String address = environment.transport().getAddress();
         updates = new UpdateQueue(
@@ -63,7 +79,7 @@ final class Leader {
                 writer,
                 this::pollGenerationChanges,
                 (catalog, hold) -> new HoldProtocol(
-                        catalog, hold, address, environment::sendMessage, membership::hasWorkerBehind));
+                        catalog, hold, address, sender, membership::hasWorkerBehind));
         lastTickMillis = term.getElapsedMillis();
     }
 
@@ -98,12 +114,15 @@ final class Leader {
 
     void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Heartbeat heartbeat) {
+            workerAddresses.add(heartbeat.worker().address());
             membership.onHeartbeat(heartbeat, writer.getCatalog().version(), writer.isConnected());
             heartbeat.tasks().forEach(meter::onReport);
         } else if (message instanceof NodeMessage.HoldReply reply) {
             updates.onHoldReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {
             samples.onSample(sample);
+        } else if (message instanceof NodeMessage.TransactionRequest request) {
+            requestedVersion = Math.max(requestedVersion, request.catalogVersion());
         }
     }
 
@@ -155,6 +174,10 @@ final class Leader {
         long nowMillis = term.getElapsedMillis();
         membership.discountPause(Math.max(0, nowMillis - lastTickMillis - 2 * TICK_MILLIS));
         lastTickMillis = nowMillis;
-        return generations.pollChanges(catalog);
+        List<CatalogChange> changes = generations.pollChanges(catalog);
+        // Recording the leader again makes a transaction that changes only the version.
+        return changes.isEmpty() && requestedVersion == catalog.version()
+                ? List.of(Objects.requireNonNull(catalog.leader()))
+                : changes;
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Scheduler;
@@ -32,6 +33,10 @@ public record NodeEnvironment(
 
     public void sendMessage(String address, NodeMessage message) {
         transport.send(address, NodeCodec.encodeMessage(message));
+    }
+
+    public void sendToLeader(LeaderEntry leader, NodeMessage message) {
+        sendMessage(leader.address(), new NodeMessage.LeaderEnvelope(leader.formatToken(), message));
     }
 
     /** Starts the transport. Both listeners run on its threads. */

@@ -37,6 +37,12 @@ public sealed interface NodeMessage {
             List<GenerationFailure> failures)
             implements NodeMessage {}
 
+    /** Carries a message for the process with {@code leaderToken}. Any other process at its address ignores it. */
+    record LeaderEnvelope(String leaderToken, NodeMessage message) implements NodeMessage {}
+
+    /** Asks the leader for any transaction after {@code catalogVersion}; see {@link LeaderVerifier}. */
+    record TransactionRequest(long catalogVersion) implements NodeMessage {}
+
     /** Tells another worker of the same copy that the link from {@code address} works. */
     record PeerHeartbeat(String address) implements NodeMessage {}
 

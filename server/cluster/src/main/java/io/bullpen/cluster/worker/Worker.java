@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -47,6 +48,7 @@ public final class Worker implements AutoCloseable {
     private final TaskThreads taskThreads;
     private final Scope scope;
     private final CatalogLog catalogLog;
+    private final LeaderVerifier leaderVerifier;
     private final HoldExpiry holdExpiry;
     private final PeerMonitor peers;
     private final MemoryAccount memory;
@@ -84,6 +86,7 @@ public final class Worker implements AutoCloseable {
         taskThreads = new TaskThreads(threadCount, threadFactory);
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
+        leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
@@ -100,6 +103,7 @@ public final class Worker implements AutoCloseable {
         scope.execute(() -> {
             scope.addCloseAction(() -> tasks.values().forEach(Task::stop));
             catalogLog.start();
+            leaderVerifier.start();
             scheduleHeartbeat();
         });
     }
@@ -205,7 +209,8 @@ public final class Worker implements AutoCloseable {
 
     private void onProfileRequest(NodeMessage.ProfileRequest request) {
         Task task = tasks.get(request.task());
-        if (task != null) {
+        LeaderEntry leader = catalogLog.getCatalog().leader();
+        if (task != null && leader != null && leader.address().equals(request.replyAddress())) {
             task.profileQuery(
                     request.queryId(),
                     profiles -> environment.sendMessage(
@@ -278,11 +283,10 @@ public final class Worker implements AutoCloseable {
 
     private void sendHeartbeat() {
         Catalog catalog = catalogLog.getCatalog();
-        LeaderEntry leader = catalog.leader();
+        LeaderEntry leader = leaderVerifier.findLeader().orElse(null);
         if (leader != null) {
-
-            environment.sendMessage(
-                    leader.address(),
+            environment.sendToLeader(
+                    leader,
                     new NodeMessage.Heartbeat(
                             identity,
                             catalog.version(),
@@ -359,10 +363,10 @@ public final class Worker implements AutoCloseable {
 
         @Override
         public void reportSample(TaskId task, String table, SampleReport report) {
-            LeaderEntry leader = catalogLog.getCatalog().leader();
+            LeaderEntry leader = leaderVerifier.findLeader().orElse(null);
             if (leader != null) {
-                environment.sendMessage(
-                        leader.address(),
+                environment.sendToLeader(
+                        leader,
                         new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), table, report));
             }
         }

@@ -1,0 +1,124 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.worker.Worker;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
+import io.bullpen.session.SqlEngine;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import java.time.InstantSource;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy of a running cluster's catalog names the addresses of the original's nodes. */
+class ForeignClusterTest extends ClusterFixture {
+    private final SimulatedLog copiedLog = new SimulatedLog(simulator);
+
+    @BeforeEach
+    void copyRunningCluster() {
+        startCluster("off");
+        runFeed(2000);
+        LogPartition catalog = Namespace.DEFAULT.getCatalogPartition();
+        copiedLog.ensureTopic(catalog.topic(), 1);
+        copiedLog.ensureTopic(Namespace.DEFAULT.getPositionPartition().topic(), 1);
+        RecordCursor records = log.readCommitted(catalog, 0).records();
+        while (records.advance()) {
+            copiedLog.appendRecord(catalog, records.getKey(), records.getValue(), records.listHeaders());
+        }
+    }
+
+    @Test
+    void admitsNoWorkerOfCopy(@TempDir Path spillDirectory) {
+        NodeEnvironment environment = createCopiedEnvironment("copied-worker");
+        TaskSettings settings = TaskSettings.forHeap(64 << 20, spillDirectory);
+        new Worker("copied-worker", environment, 1, _ -> environment.scheduler(), settings, 0).start();
+
+        runFeed(5000);
+
+        assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
+                .extracting(ClusterStatus.WorkerStatus::id)
+                .containsExactly("worker");
+    }
+
+    @Test
+    void forwardsNoConnectionFromCopyToOriginal() {
+        Coordinator copy = startCopiedCoordinator("copied-coordinator");
+        simulator.runFor(2000);
+
+        assertThat(copy.getCatalog().leader()).isEqualTo(getCatalog().leader());
+        assertThatThrownBy(createEngine(copy)::findForwardingAddress).hasMessageContaining("connect again");
+    }
+
+    @Test
+    void forwardsConnectionsToLeaderOfSameLog() {
+        Coordinator copy = startCopiedCoordinator("copied-coordinator");
+        assertThat(simulator.runUntil(copy::isLeader, 20_000)).isTrue();
+        simulator.runFor(30_000);
+        Coordinator standby = startCopiedCoordinator("copied-standby");
+
+        simulator.runFor(2000);
+
+        assertThat(createEngine(standby).findForwardingAddress()).contains("copied-coordinator");
+    }
+
+    @Test
+    void holdsNoTaskOfOriginal() {
+        Coordinator copy = startCopiedCoordinator("copied-coordinator");
+        assertThat(simulator.runUntil(copy::isLeader, 20_000)).isTrue();
+
+        var _ = copy.updateCatalog(
+                new ClusterControl.Hold.Steps(_ -> true), (_, _) -> CompletableFuture.completedFuture(List.of()));
+        simulator.runFor(2000);
+
+        assertThat(cluster.getNetwork().takeTraffic())
+                .noneMatch(link -> link.sender().equals("copied-coordinator") && link.receiver().equals("worker"));
+    }
+
+    @Test
+    void admitsNoWorkerOfClusterThatHadItsAddress() {
+        cluster.getProcess("coordinator").kill();
+        Coordinator copy = startCopiedCoordinator("coordinator");
+
+        simulator.runFor(10_000);
+
+        assertThat(copy.isLeader()).isTrue();
+        assertThat(copy.getStatus().workers()).isEmpty();
+    }
+
+    private SqlEngine createEngine(Coordinator coordinator) {
+        return new SqlEngine(coordinator, client, Namespace.DEFAULT, InstantSource.system());
+    }
+
+    private Coordinator startCopiedCoordinator(String address) {
+        NodeEnvironment environment = createCopiedEnvironment(address);
+        Coordinator coordinator =
+                new Coordinator(address, address, environment, new LifecycleSupervisor(environment), environment.scheduler());
+        coordinator.start();
+        return coordinator;
+    }
+
+    private NodeEnvironment createCopiedEnvironment(String address) {
+        SimulatedProcess process = new SimulatedProcess(simulator);
+        return new NodeEnvironment(
+                process.createThread(),
+                cluster.getNetwork().createTransport(process, address),
+                copiedLog.connect(process),
+                Namespace.DEFAULT,
+                failure -> {
+                    throw new AssertionError("node " + address + " failed", failure);
+                });
+    }
+}
