@@ -1,6 +1,7 @@
 package io.bullpen.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bullpen.broker.BrokerSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 class JoiningBrokerTest {
     @Test
     void replicatesTopicsToBrokerThatRegistersLate(@TempDir Path directory) throws Exception {
-        Map<String, String> properties = Map.of("controlled.shutdown.enable", "false", "default.replication.factor", "1");
+        Map<String, String> properties =
+                Map.of("controlled.shutdown.enable", "false", "default.replication.factor", "1");
         List<BrokerSettings> settings = BrokerSettings.forLoopback(directory, 3).stream()
                 .map(broker -> broker.withProperties(properties))
                 .toList();
@@ -35,6 +37,13 @@ class JoiningBrokerTest {
     }
 
     private static int countReplicas(Admin admin, String topic) throws Exception {
-        return admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().getFirst().replicas().size();
+        return admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .partitions()
+                .getFirst()
+                .replicas()
+                .size();
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bullpen.broker.BrokerSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,8 @@ class TopicCorrectionTest {
         try (Admin admin = cluster.openAdmin()) {
             admin.createTopics(List.of(
                             new NewTopic("moving.positions", Map.of(0, List.of(0, 1, 2))),
-                            new NewTopic("raised.positions", Map.of(0, List.of(0, 1, 3))).configs(Map.of(MIN_IN_SYNC, "3"))))
+                            new NewTopic("raised.positions", Map.of(0, List.of(0, 1, 3)))
+                                    .configs(Map.of(MIN_IN_SYNC, "3"))))
                     .all()
                     .get();
         }

@@ -12,7 +12,8 @@ public record LeaderEntry(
         @Stored("nodeId") String nodeId,
         @Stored("address") String address,
         @Stored("sqlAddress") String sqlAddress,
-        @Stored(value = "incarnation", defaultJson = "0") long incarnation) implements CatalogChange {
+        @Stored(value = "incarnation", defaultJson = "0") long incarnation)
+        implements CatalogChange {
     /** Returns true if {@code other} differs at most in its incarnation. */
     public boolean isSameNode(LeaderEntry other) {
         return nodeId.equals(other.nodeId) && address.equals(other.address) && sqlAddress.equals(other.sqlAddress);

@@ -1,5 +1,6 @@
 package io.bullpen.cli;
 
+import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.common.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,13 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
     private static final String OTHER_VARIABLES =
             VARIABLE_PREFIX + "(CONFIG|HOME|PLUGIN_DIRECTORY|AUDIT_HEAP|((WORKER|COORDINATOR|BROKER)_)?JAVA_OPTIONS)";
 
+    /** The keys without a command's name that select a cluster. {@code demo} and {@code bench} create their own. */
+    private static final Set<String> CLUSTER_KEYS =
+            Set.of("kafka", "kafka-config", "prefix", "credentials", "url", "data-dir");
+
+    /** The keys that a local cluster leaves unset by omitting the flag of its nodes. */
+    private static final Set<String> OPTIONAL_ACCESS_KEYS = Set.of("kafka-config", "credentials");
+
     private final Map<String, String> environment;
 
     @Option(
@@ -51,7 +59,9 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
 
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
-        List<String> keys = listKeys(argument);
+        List<String> keys = listKeys(argument).stream()
+                .filter(key -> isApplicable(key, argument.command()))
+                .toList();
         return keys.stream()
                 .flatMap(key -> findVariable(key).stream())
                 .findFirst()
@@ -75,6 +85,14 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
                 .forEach(name -> root.getErr()
                         .println("bullpen: warning: ignoring the variable %s, which names no option that takes a value"
                                 .formatted(name)));
+    }
+
+    private static boolean isApplicable(String key, CommandSpec command) {
+        return switch (command.name()) {
+            case "demo", "bench" -> !CLUSTER_KEYS.contains(key);
+            default ->
+                System.getProperty(Installation.LOCAL_NODE_PROPERTY) == null || !OPTIONAL_ACCESS_KEYS.contains(key);
+        };
     }
 
     private Optional<String> findVariable(String key) {

@@ -37,9 +37,7 @@ class BenchCommandTest {
         try {
             cluster.startNodes(2);
             assertEveryQueryVerified(cluster, "quotes --rate 11000 --duration 4s", 30);
-            // A run awaits and verifies all queries of the cluster, so the second feed has the earlier times.
-            assertEveryQueryVerified(
-                    cluster, "nexmark --rate 500 --duration 40s --start 2026-01-05T14:30:00Z", 30 + 15);
+            assertEveryQueryVerified(cluster, "nexmark --rate 500 --duration 40s --start 2026-01-05T14:30:00Z", 15);
         } finally {
             cluster.killNodes();
         }

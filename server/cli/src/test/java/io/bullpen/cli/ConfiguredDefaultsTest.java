@@ -36,6 +36,22 @@ class ConfiguredDefaultsTest {
     }
 
     @Test
+    void selectsNoClusterForDemoOrBenchFromGeneralSettings() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("bullpen.properties"),
+                "kafka=real\nkafka-config=real\nurl=real\ncredentials=real\nthreads=3\nbench.prefix=chosen");
+        Map<String, String> environment =
+                Map.of("BULLPEN_CONFIG", file.toString(), "BULLPEN_DATA_DIR", "real", "BULLPEN_PREFIX", "real");
+
+        assertThat(parseOptions(environment, "demo"))
+                .contains("--threads=3")
+                .noneMatch(option -> option.endsWith("=real"));
+        assertThat(parseOptions(environment, "bench"))
+                .contains("--prefix=chosen")
+                .noneMatch(option -> option.endsWith("=real"));
+    }
+
+    @Test
     void readsFirstKeyAfterByteOrderMark() throws IOException {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "\uFEFFprefix=staging\r\n");
         assertThat(parseOptions(Map.of(), "worker", "--config=" + file)).contains("--prefix=staging");

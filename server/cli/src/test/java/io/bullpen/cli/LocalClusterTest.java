@@ -96,4 +96,26 @@ class LocalClusterTest {
         }
         assertThat(cluster.readStatus().nodes()).noneMatch(LocalStatus.Node::running);
     }
+
+    /** The nodes that hold the port may belong to another cluster, and would connect to a new broker. */
+    @Test
+    void startsNoBrokerWhileAnotherPortIsInUse() throws IOException {
+        try (var _ = ProcessCluster.bindPort(basePort + 30)) {
+            CommandResult.runOnCluster(cluster.directory(), "cluster start --workers 1 --base-port " + basePort)
+                    .assertFailure("cannot listen on 127.0.0.1:" + (basePort + 30));
+        }
+
+        assertThat(cluster.directory().resolve("broker-1")).doesNotExist();
+    }
+
+    @Test
+    void storesNoOptionOfFailedFirstStart() {
+        CommandResult.runOnCluster(
+                        cluster.directory(),
+                        "cluster start --workers 0 --base-port " + basePort,
+                        "--credentials=" + cluster.directory().resolve("missing"))
+                .assertFailure("does not exist");
+
+        assertThat(cluster.runCommand("cluster status")).contains("http://");
+    }
 }

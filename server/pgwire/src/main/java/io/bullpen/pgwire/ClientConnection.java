@@ -86,7 +86,8 @@ final class ClientConnection implements Runnable {
         String leaderToken = service.getLeaderToken();
         Optional<String> leaderAddress = service.findForwardingAddress();
         if (leaderAddress.isPresent()) {
-            LeaderProxy.forwardConnection(channel.getSocket(), request, leaderAddress.get(), leaderToken, getCredentials());
+            LeaderProxy.forwardConnection(
+                    channel.getSocket(), request, leaderAddress.get(), leaderToken, getCredentials());
             forwarded = true;
             closeOnLeaderChange(leaderToken);
         } else if (request instanceof StartupRequest.Connect connect) {

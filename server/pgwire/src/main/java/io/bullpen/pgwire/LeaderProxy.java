@@ -28,7 +28,11 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
 
     /** Sends {@code request} to {@code address}, after which the event loop owns both sockets. */
     static void forwardConnection(
-            Channel client, StartupRequest request, String address, String leaderToken, @Nullable Credentials credentials)
+            Channel client,
+            StartupRequest request,
+            String address,
+            String leaderToken,
+            @Nullable Credentials credentials)
             throws InterruptedException {
         if (request.forwarded()) {
             throw createLeaderChangeError();
@@ -49,7 +53,8 @@ final class LeaderProxy extends ChannelInboundHandlerAdapter {
     }
 
     static QueryException createLeaderChangeError() {
-        return new QueryException(SqlState.CANNOT_CONNECT_NOW, "the leader is changing; connect again in a few seconds");
+        return new QueryException(
+                SqlState.CANNOT_CONNECT_NOW, "the leader is changing; connect again in a few seconds");
     }
 
     private static Channel connectToLeader(Channel client, String address) throws InterruptedException {

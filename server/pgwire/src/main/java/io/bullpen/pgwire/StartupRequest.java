@@ -23,7 +23,7 @@ sealed interface StartupRequest {
     record Cancel(long key, boolean forwarded) implements StartupRequest {
         @Override
         public ByteBuf encodeForwarded(String leaderToken) {
- return prependLength(
+            return prependLength(
                     Unpooled.buffer().writeInt(CANCEL_CODE).writeLong(key).writeByte(1));
         }
     }
@@ -55,7 +55,7 @@ sealed interface StartupRequest {
 
         @Override
         public ByteBuf encodeForwarded(String leaderToken) {
- ByteBuf body = Unpooled.buffer().writeInt(PROTOCOL_VERSION);
+            ByteBuf body = Unpooled.buffer().writeInt(PROTOCOL_VERSION);
             Map<String, String> markedParameters = new TreeMap<>(parameters);
             markedParameters.put(FORWARDED_PARAMETER, leaderToken);
             markedParameters.forEach((name, value) -> {

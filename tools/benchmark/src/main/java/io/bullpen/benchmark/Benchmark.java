@@ -1,5 +1,7 @@
 package io.bullpen.benchmark;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
@@ -11,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -31,8 +34,7 @@ public record Benchmark(
     public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
             throws SQLException, IOException, InterruptedException {
         try (KafkaLogService log = kafka.openLog(SOURCE_COMPRESSION)) {
-            settings.feeds().forEach(feed -> createEmptySource(log, feed.destination()));
-            cluster.createTables(settings.workload());
+            createSources(log, settings);
             if (settings.comparesStrategies()) {
                 return new StrategyComparison(this, settings, log, progress)
                         .compareStrategies(describeConditions(settings));
@@ -50,7 +52,7 @@ public record Benchmark(
                             Duration.between(verificationStart, Instant.now()).toSeconds()));
             Map<String, Object> runConditions = describeConditions(settings);
             Set<String> strategies = new TreeSet<>();
-            cluster.visitRows("SHOW QUERIES", row -> strategies.add(row.getString("strategy")));
+            cluster.visitQueries(settings.listQueryNames()::contains, row -> strategies.add(row.getString("strategy")));
             runConditions.put("strategies", String.join(" ", strategies));
             return buildReport(runConditions, verification, measurements);
         }
@@ -78,12 +80,35 @@ public record Benchmark(
         return report;
     }
 
-    private static void createEmptySource(KafkaLogService log, Destination destination) {
-        Generator.createTopic(log, destination, Map.of());
-        if (log.listOffsets(destination.topic()).join().stream().anyMatch(range -> range.end() > 0)) {
-            throw new BenchmarkException("topic \"%s\" already has records; use a new cluster or another --topic"
-                    .formatted(destination.topic()));
+    /** A run writes to its topics and tables and forces their watermarks, so none of them may exist yet. */
+    private void createSources(KafkaLogService log, BenchmarkSettings settings) throws SQLException, IOException {
+        List<Destination> destinations =
+                settings.feeds().stream().map(FeedOptions::destination).toList();
+        for (Destination destination : destinations) {
+            if (log.describeTopic(destination.topic()).join().isPresent()) {
+                throw new BenchmarkException("topic \"%s\" already exists; use a new cluster or another --topic"
+                        .formatted(destination.topic()));
+            }
         }
+        List<String> existingNames = listExistingTables(log, settings.workload());
+        if (!existingNames.isEmpty()) {
+            throw new BenchmarkException(
+                    "table \"%s\" already exists; use a new cluster".formatted(existingNames.getFirst()));
+        }
+        destinations.forEach(destination -> Generator.createTopic(log, destination, Map.of()));
+        cluster.createTables(settings.workload());
+        if (listExistingTables(log, settings.workload()).isEmpty()) {
+            throw new BenchmarkException("--url belongs to another cluster than --kafka %s with --prefix %s"
+                    .formatted(kafka.addresses(), kafka.namespace().prefix()));
+        }
+    }
+
+    private List<String> listExistingTables(KafkaLogService log, Workload workload) {
+        Catalog catalog = CatalogLog.readCatalog(log, kafka.namespace()).join();
+        return workload.listTableNames().stream()
+                .filter(name -> catalog.streams().containsKey(name)
+                        || catalog.references().containsKey(name))
+                .toList();
     }
 
     private Map<String, Object> describeConditions(BenchmarkSettings settings) {

@@ -6,6 +6,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.generator.Generator;
 import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.reference.verification.QuerySample;
+import io.bullpen.sql.Statement;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -47,6 +48,7 @@ final class BenchmarkRun {
     private final ClusterClient cluster;
     private final ClusterProcesses processes;
     private final Consumer<String> progress;
+    private final Set<String> ownQueryNames;
     private final Sampler sampler;
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private final SortedMap<Duration, String> pendingStatements;
@@ -69,7 +71,8 @@ final class BenchmarkRun {
         this.processes = processes;
         this.progress = progress;
         retainedQueryNames = settings.verifiedQueryNames();
-        sampler = new Sampler(cluster, processes);
+        ownQueryNames = Set.copyOf(settings.listQueryNames());
+        sampler = new Sampler(cluster, processes, settings.workload().listTableNames(), ownQueryNames::contains);
         pendingStatements = new TreeMap<>(settings.statementsByTime());
     }
 
@@ -77,8 +80,12 @@ final class BenchmarkRun {
     Measurements runPaced() throws SQLException, IOException, InterruptedException {
         Duration creationTime = createQueries();
         awaitWarmWorkers();
+        List<String> createdNames = settings.workload().parseQueries().stream()
+                .map(Statement.CreateQuery::name)
+                .toList();
         Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
                 .filter(query -> query.endNanos() == QueryEntry.NO_END)
+                .filter(query -> createdNames.contains(query.query().name()))
                 .toList();
         try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
@@ -128,9 +135,13 @@ final class BenchmarkRun {
         }
     }
 
-    /** Returns the queries to verify, whose results are all still in the log, or an empty list for every query. */
-    List<String> getRetainedQueryNames() {
-        return retainedQueryNames;
+    /** Returns the queries to verify, whose results are all still in the log. */
+    List<String> getRetainedQueryNames() throws SQLException {
+        List<String> names = new ArrayList<>(retainedQueryNames);
+        if (names.isEmpty()) {
+            cluster.visitQueries(ownQueryNames::contains, row -> names.add(row.getString("name")));
+        }
+        return names;
     }
 
     private List<QueryEntry> drawConsumedQueries(Collection<QueryEntry> queries) {
@@ -158,6 +169,8 @@ final class BenchmarkRun {
                         .toList();
         return queries.stream()
                 .filter(entry -> !retainedQueryNames.contains(entry.query().name()))
+                // A topic that the option 'topic' names belongs to the user.
+                .filter(entry -> !entry.options().containsKey("topic"))
                 .map(QueryEntry::topic)
                 .toList();
     }
@@ -210,8 +223,9 @@ final class BenchmarkRun {
             Thread.sleep(SAMPLE_INTERVAL);
             warming.clear();
             cluster.visitRows("SHOW WORKERS", row -> warming.add(row.getBoolean("warming")));
-            cluster.visitRows(
-                    "SHOW QUERIES", row -> warming.add(row.getString("state").equals("starting")));
+            cluster.visitQueries(
+                    ownQueryNames::contains,
+                    row -> warming.add(row.getString("state").equals("starting")));
         } while (warming.contains(true));
     }
 

@@ -3,11 +3,15 @@ package io.bullpen.benchmark;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.verification.VerificationOptions;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +78,16 @@ public record BenchmarkSettings(
     /** Returns the options of the first stream, for the settings that all streams share. */
     FeedOptions getFeed() {
         return feeds.getFirst();
+    }
+
+    /** Returns the names of the queries that the workload and {@code statementsByTime} create. */
+    List<String> listQueryNames() {
+        return Stream.concat(workload.queryStatements().stream(), statementsByTime.values().stream())
+                .flatMap(script -> SqlScript.splitStatements(script).stream())
+                .map(StatementParser::parseStatement)
+                .flatMap(statement ->
+                        statement instanceof Statement.CreateQuery create ? Stream.of(create.name()) : Stream.empty())
+                .toList();
     }
 
     /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */

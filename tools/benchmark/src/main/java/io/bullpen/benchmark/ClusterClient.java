@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.postgresql.PGConnection;
 
@@ -79,6 +80,15 @@ public final class ClusterClient implements AutoCloseable {
             connection = reopenConnection();
             executeQuery(query, visitor);
         }
+    }
+
+    /** Visits the rows of {@code SHOW QUERIES} whose name {@code nameFilter} accepts. */
+    void visitQueries(Predicate<String> nameFilter, RowVisitor visitor) throws SQLException {
+        visitRows("SHOW QUERIES", row -> {
+            if (nameFilter.test(row.getString("name"))) {
+                visitor.visitRow(row);
+            }
+        });
     }
 
     @Override

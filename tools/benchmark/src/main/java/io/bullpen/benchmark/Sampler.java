@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 
 /** Polls the operating system and the coordinator, and keeps the history. */
 final class Sampler {
     private final ClusterClient cluster;
     private final ClusterProcesses processes;
+    private final List<String> tableNames;
+    private final Predicate<String> queryFilter;
     private final List<Sample> samples = new ArrayList<>();
     private final Map<String, CheckpointCost> checkpointsByTime = new LinkedHashMap<>();
     // These keep the last report of each process, task and partition, because a failure resets or hides them.
@@ -33,7 +36,10 @@ final class Sampler {
 
     record CheckpointCost(Instant firstSeen, long durationMillis, long byteCount) {}
 
-    Sampler(ClusterClient cluster, ClusterProcesses processes) {
+    /** Follows the progress of {@code tableNames}, and of the queries whose name {@code queryFilter} accepts. */
+    Sampler(ClusterClient cluster, ClusterProcesses processes, List<String> tableNames, Predicate<String> queryFilter) {
+        this.tableNames = tableNames;
+        this.queryFilter = queryFilter;
         this.cluster = cluster;
         this.processes = processes;
     }
@@ -108,7 +114,7 @@ final class Sampler {
 
     Instant readCommittedTime() throws SQLException {
         List<Instant> times = new ArrayList<>();
-        cluster.visitRows("SHOW QUERIES", row -> {
+        cluster.visitQueries(queryFilter, row -> {
             String state = row.getString("state");
             if (state.equals("failed") || state.equals("suspended")) {
                 throw new BenchmarkException("query %s has the state %s: %s"
@@ -122,10 +128,11 @@ final class Sampler {
 
     private long readRecordCount() throws SQLException {
         Map<String, Long> offsets = new HashMap<>();
-        cluster.visitRows(
-                "SHOW WATERMARKS",
-                row -> offsets.merge(
-                        row.getString("table") + "/" + row.getInt("partition"), row.getLong("offset"), Math::min));
+        cluster.visitRows("SHOW WATERMARKS", row -> {
+            if (tableNames.contains(row.getString("table"))) {
+                offsets.merge(row.getString("table") + "/" + row.getInt("partition"), row.getLong("offset"), Math::min);
+            }
+        });
         readOffsets.putAll(offsets);
         return readOffsets.values().stream().mapToLong(Long::longValue).sum();
     }

@@ -58,7 +58,11 @@ final class StrategyComparison {
         this.progress = progress;
         namespace = benchmark.kafka().namespace();
         cluster = benchmark.cluster();
-        sampler = new Sampler(cluster, benchmark.processes());
+        sampler = new Sampler(
+                cluster,
+                benchmark.processes(),
+                settings.workload().listTableNames(),
+                name -> name.equals(getRunName()));
     }
 
     Report compareStrategies(Map<String, Object> conditions) throws SQLException, InterruptedException {
@@ -142,7 +146,7 @@ final class StrategyComparison {
         }
         MeasuredInterval interval = new MeasuredInterval(first, sampler.takeSample(0, 0));
         List<String> chosen = new ArrayList<>();
-        cluster.visitRows("SHOW QUERIES", row -> chosen.add(row.getString("strategy")));
+        cluster.visitQueries(getRunName()::equals, row -> chosen.add(row.getString("strategy")));
         double eventCount = (double) feed.getProgress().getTradeCount();
         progress.accept(
                 String.format(Locale.ROOT, "%s with '%s' took %.1f s", query.name(), strategy, interval.getSeconds()));

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The statements and reference data of a workload directory.
@@ -78,6 +79,11 @@ public record Workload(
                     "schema.sql in %s creates no stream; add a table with a WATERMARK".formatted(directory));
         }
         return streams;
+    }
+
+    List<String> listTableNames() {
+        return Stream.concat(streams.stream().map(StreamTable::name), referenceFiles.keySet().stream())
+                .toList();
     }
 
     List<Statement.CreateQuery> parseQueries() {

@@ -1,10 +1,10 @@
 package io.bullpen.broker;
 
-import java.util.Locale;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 

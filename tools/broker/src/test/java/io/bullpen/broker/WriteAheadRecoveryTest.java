@@ -70,7 +70,8 @@ class WriteAheadRecoveryTest {
             copyFiles(original.dataDirectory(), Map.of());
         }
         // Retention deletes the oldest segment, whose records are still in the write-ahead file.
-        Path deleted = listFiles(getCopyDirectory().resolve("probe.acks-all-0"), ".*\\.log").getFirst();
+        Path deleted = listFiles(getCopyDirectory().resolve("probe.acks-all-0"), ".*\\.log")
+                .getFirst();
         Files.delete(deleted);
 
         try (var _ = Broker.start(createSettings("copy", Map.of()))) {

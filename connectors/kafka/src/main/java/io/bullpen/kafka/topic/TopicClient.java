@@ -41,7 +41,9 @@ public record TopicClient(BrokerSession session, String topic) {
                     .min()
                     .orElseThrow();
             int settledCount = metadata.partitions().stream()
-                    .mapToInt(partition -> TopicDurability.countSettledReplicas(partition.replicaNodes().size(), partition.isrNodes().size()))
+                    .mapToInt(partition -> TopicDurability.countSettledReplicas(
+                            partition.replicaNodes().size(),
+                            partition.isrNodes().size()))
                     .min()
                     .orElseThrow();
             int minInSyncCount = Math.min(

@@ -1,8 +1,5 @@
 package io.bullpen.kafka.topic;
 
-import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.MonotonicTime;
 import java.util.ArrayList;
@@ -14,15 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -61,8 +61,9 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
             if (addReplicas(topics, brokers)
                     && correctSettings(
                             topics,
-                            (topic, configuration) -> listCorrections(topic, configuration, requiredSettings.apply(topic.name())))) {
- return new Basis(brokers.size(), selectUnsettledTopics(topics));
+                            (topic, configuration) ->
+                                    listCorrections(topic, configuration, requiredSettings.apply(topic.name())))) {
+                return new Basis(brokers.size(), selectUnsettledTopics(topics));
             }
             MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
         }
@@ -81,7 +82,8 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
     }
 
     public void applySettings(Map<String, String> expected) {
-        while (!correctSettings(describeTopics(), (_, configuration) -> listDifferences(readSettings(configuration), expected))) {
+        while (!correctSettings(
+                describeTopics(), (_, configuration) -> listDifferences(readSettings(configuration), expected))) {
             MonotonicTime.INSTANCE.sleep(POLL_MILLIS);
         }
     }
@@ -92,7 +94,9 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
 
     private static Set<String> selectUnsettledTopics(List<TopicDescription> topics) {
         return topics.stream()
-                .filter(topic -> topic.partitions().stream().anyMatch(partition -> partition.isr().size() < partition.replicas().size()))
+                .filter(topic -> topic.partitions().stream()
+                        .anyMatch(partition ->
+                                partition.isr().size() < partition.replicas().size()))
                 .map(TopicDescription::name)
                 .collect(Collectors.toSet());
     }
@@ -108,10 +112,10 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
 
     /** Returns true if no topic needed a change. */
     private boolean correctSettings(
-            List<TopicDescription> topics,
-            BiFunction<TopicDescription, Config, Map<String, String>> correctionFinder) {
+            List<TopicDescription> topics, BiFunction<TopicDescription, Config, Map<String, String>> correctionFinder) {
         var configurations = admin.describeConfigs(
-                        topics.stream().map(TopicCorrector::getResource).toList(), new DescribeConfigsOptions().includeSynonyms(true))
+                        topics.stream().map(TopicCorrector::getResource).toList(),
+                        new DescribeConfigsOptions().includeSynonyms(true))
                 .values();
         Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
         for (TopicDescription topic : topics) {
@@ -143,15 +147,18 @@ public record TopicCorrector(Admin admin, Predicate<String> topicFilter) {
             TopicDescription topic, Config configuration, Map<String, String> required) {
         Map<String, String> settings = readSettings(configuration);
         int settledCount = topic.partitions().stream()
-                .mapToInt(partition -> TopicDurability.countSettledReplicas(partition.replicas().size(), partition.isr().size()))
+                .mapToInt(partition -> TopicDurability.countSettledReplicas(
+                        partition.replicas().size(), partition.isr().size()))
                 .min()
                 .orElseThrow();
         int listedCount = topic.partitions().stream()
                 .mapToInt(partition -> partition.replicas().size())
-                .max().orElseThrow();
+                .max()
+                .orElseThrow();
         TopicDurability durability = new TopicDurability(settledCount, settings);
         Map<String, String> corrections = durability.listCorrections();
-        durability.findLowerMinInSync(listedCount, readDefaultMinInSync(configuration))
+        durability
+                .findLowerMinInSync(listedCount, readDefaultMinInSync(configuration))
                 .ifPresent(count -> corrections.put(TopicDurability.MIN_IN_SYNC, count.toString()));
         corrections.putAll(listDifferences(settings, required));
         return corrections;

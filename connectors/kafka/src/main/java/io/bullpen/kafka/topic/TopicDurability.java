@@ -1,9 +1,9 @@
 package io.bullpen.kafka.topic;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,9 @@ record TopicDurability(int replicaCount, Map<String, String> settings) {
     Optional<Integer> findLowerMinInSync(int listedCount, int defaultCount) {
         int currentCount = Integer.parseInt(settings.getOrDefault(MIN_IN_SYNC, "1"));
         int requiredCount = Math.max(defaultCount, listedCount / 2 + 1);
-        return currentCount >= listedCount && currentCount > requiredCount ? Optional.of(requiredCount) : Optional.empty();
+        return currentCount >= listedCount && currentCount > requiredCount
+                ? Optional.of(requiredCount)
+                : Optional.empty();
     }
 
     /** Returns the safe value of each setting that matters, in the order of their names. */

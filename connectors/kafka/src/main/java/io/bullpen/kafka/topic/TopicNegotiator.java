@@ -1,7 +1,7 @@
 package io.bullpen.kafka.topic;
 
-import io.bullpen.kafka.client.MetadataCache;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.MetadataCache;
 import io.bullpen.kafka.client.MonotonicTime;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +49,9 @@ final class TopicNegotiator {
     /** Discards the cached layouts if the number of brokers has changed, because it limits their replicas. */
     void updateBrokerCount() {
         MetadataCache metadata = session.getMetadata();
-        int currentCount = metadata.fetchMetadata(metadata.getAnyBroker(), List.of()).brokers().size();
+        int currentCount = metadata.fetchMetadata(metadata.getAnyBroker(), List.of())
+                .brokers()
+                .size();
         if (currentCount != brokerCount) {
             brokerCount = currentCount;
             acceptedByRequested.clear();

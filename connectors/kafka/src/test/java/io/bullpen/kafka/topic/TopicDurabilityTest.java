@@ -29,9 +29,11 @@ class TopicDurabilityTest {
 
     @ParameterizedTest
     @CsvSource({"3,3,1,2", "3,4,2,2", "5,5,1,3", "3,3,3,", "3,2,1,", "2,2,1,", "5,4,1,"})
-    void lowersOnlyAMinimumThatToleratesNoFailure(int replicaCount, String configured, int defaultCount, Integer expected) {
+    void lowersOnlyAMinimumThatToleratesNoFailure(
+            int replicaCount, String configured, int defaultCount, Integer expected) {
         var durability = new TopicDurability(replicaCount, Map.of("min.insync.replicas", configured));
 
-        assertThat(durability.findLowerMinInSync(replicaCount, defaultCount).orElse(null)).isEqualTo(expected);
+        assertThat(durability.findLowerMinInSync(replicaCount, defaultCount).orElse(null))
+                .isEqualTo(expected);
     }
 }

@@ -172,7 +172,11 @@ public final class BenchCommand implements Callable<Integer> {
             throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
         }
         try (var client = new ClusterClient(() -> SqlConnections.openConnection(url))) {
-            return new Benchmark(LocalBenchmark.readKafkaTarget(remote), client, ClusterProcesses.REMOTE, Map.of())
+            return new Benchmark(
+                            LocalBenchmark.readKafkaTarget(remote.resolveKafka(), remote.access()),
+                            client,
+                            ClusterProcesses.REMOTE,
+                            Map.of())
                     .runWorkload(settings, progress);
         }
     }

@@ -36,7 +36,9 @@ final class LocalBenchmark {
                 List.copyOf(findProcesses(status, Role.BROKER).values()));
         try (var client = new ClusterClient(() -> connectToLeader(cluster))) {
             return new Benchmark(
-                            readKafkaTarget(cluster.readTopology()),
+                            readKafkaTarget(
+                                    cluster.requireKafka(),
+                                    cluster.readTopology().access()),
                             client,
                             processes,
                             describeTopology(cluster.readTopology()))
@@ -44,17 +46,14 @@ final class LocalBenchmark {
         }
     }
 
-    static KafkaTarget readKafkaTarget(ClusterTopology topology) throws IOException {
-        ClusterAccess access = topology.access();
+    static KafkaTarget readKafkaTarget(String addresses, ClusterAccess access) throws IOException {
         return new KafkaTarget(
-                topology.resolveKafka(),
-                PropertiesFile.readProperties(access.kafkaConfig()),
-                new Namespace(access.prefix()));
+                addresses, PropertiesFile.readProperties(access.kafkaConfig()), new Namespace(access.prefix()));
     }
 
     private static Connection connectToLeader(LocalCluster cluster) {
         try {
-            return SqlConnections.openConnection(cluster.readStatus().sql());
+            return SqlConnections.openConnection(cluster.requireSqlUrl());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
@@ -79,7 +78,7 @@ final class LocalBenchmark {
         if (topology.brokerCount() > 0) {
             conditions.put("brokers", topology.brokerCount());
             conditions.put("replicas", Math.min(topology.brokerCount(), 3));
-            conditions.put("disk_sync", topology.sync() && topology.brokerCount() == 1);
+            conditions.put("disk_sync", topology.sync());
         }
         return conditions;
     }

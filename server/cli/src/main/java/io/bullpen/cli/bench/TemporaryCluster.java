@@ -31,8 +31,12 @@ final class TemporaryCluster implements AutoCloseable {
 
     LocalStatus startNodes(TopologyOptions options) throws IOException, InterruptedException {
         int basePort = options.findBasePort().orElseGet(() -> LoopbackPorts.findFreeRange(FIRST_BASE_PORT, PORT_COUNT));
-        return cluster.startNodes(
-                options.applyTo(ClusterTopology.createTemporary(basePort)), LocalCluster.Lifetime.THIS_PROCESS);
+        ClusterTopology topology = options.applyTo(ClusterTopology.createTemporary(basePort));
+        if (topology.externalKafka() != null) {
+            LocalBenchmark.readKafkaTarget(topology.externalKafka(), topology.access())
+                    .checkPrefixUnused();
+        }
+        return cluster.startNodes(topology, LocalCluster.Lifetime.THIS_PROCESS);
     }
 
     /** Stops before the disk is full, and keeps the logs of the nodes if the run fails. */

@@ -20,6 +20,6 @@ public final class ConnectionOptions {
 
     public Connection openConnection() throws IOException {
         return SqlConnections.openConnection(
-                url != null ? url : directory.openCluster().readStatus().sql());
+                url != null ? url : directory.openCluster().requireSqlUrl());
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cli.local;
 
+import io.bullpen.broker.LoopbackPorts;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.console.HealthReport;
 import java.io.IOException;
@@ -15,12 +16,22 @@ final class ClusterStartup {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStartup.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    /** A killed process keeps its ports until the operating system has freed its memory. */
+    private static final Duration PORT_TIMEOUT = Duration.ofSeconds(5);
+
     private final ClusterTopology topology;
     private final LocalCluster.Lifetime lifetime;
+    private final Rollback rollback;
     private final List<NodeProcess> started = new CopyOnWriteArrayList<>();
     private boolean canceled;
 
-    ClusterStartup(ClusterTopology topology, LocalCluster.Lifetime lifetime) {
+    /** Runs once the nodes of a failed attempt have exited. */
+    interface Rollback {
+        void restoreTopology() throws IOException;
+    }
+
+    ClusterStartup(ClusterTopology topology, LocalCluster.Lifetime lifetime, Rollback rollback) {
+        this.rollback = rollback;
         this.topology = topology;
         this.lifetime = lifetime;
     }
@@ -30,6 +41,7 @@ final class ClusterStartup {
         Thread shutdownHook = new Thread(this::killStartedNodes);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
+            checkPortsFree(phases.stream().flatMap(List::stream).toList());
             for (List<NodeProcess> phase : phases) {
                 startMissingNodes(phase);
                 awaitCondition("the nodes did not start", this::checkNodesReady);
@@ -43,6 +55,20 @@ final class ClusterStartup {
         }
         if (lifetime == LocalCluster.Lifetime.UNTIL_STOPPED) {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        }
+    }
+
+    /** A port in use may belong to another cluster, whose remaining nodes would connect to a broker that starts here. */
+    private static void checkPortsFree(List<NodeProcess> processes) throws IOException, InterruptedException {
+        List<Integer> ports = processes.stream()
+                .filter(process -> !process.isRunning())
+                .flatMap(process -> process.node().listPorts().stream())
+                .toList();
+        for (int port : ports) {
+            if (!Polling.waitUntil(PORT_TIMEOUT, () -> LoopbackPorts.isFree(port))) {
+                throw new CommandException("cannot listen on %s:%d; free the port, or choose another --base-port"
+                        .formatted(LocalNode.HOST, port));
+            }
         }
     }
 
@@ -60,9 +86,12 @@ final class ClusterStartup {
             if (!canceled) {
                 canceled = true;
                 NodeProcess.killAll(started);
+                if (lifetime == LocalCluster.Lifetime.UNTIL_STOPPED) {
+                    rollback.restoreTopology();
+                }
             }
         } catch (IOException | InterruptedException failure) {
-            LOGGER.error("Could not confirm that the nodes have exited", failure);
+            LOGGER.error("Could not confirm that the nodes have exited and the earlier options are restored", failure);
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param externalKafka the bootstrap addresses of an existing Kafka cluster, if {@code brokerCount} is 0
  * @param threadCount the task threads of each worker
  * @param workerHeap a size in the syntax of {@code -Xmx}
- * @param sync true if a single broker syncs each write to disk; three or more replicate it instead
+ * @param sync true if the bundled brokers sync each write to disk
  * @param pinWorkers true to give each task thread a core, which the other nodes avoid
  */
 public record ClusterTopology(
@@ -74,11 +74,27 @@ public record ClusterTopology(
     }
 
     public String resolveKafka() {
-        return externalKafka != null
-                ? externalKafka
-                : listNodes(Role.BROKER).stream()
-                        .map(node -> LocalNode.HOST + ":" + node.getClientPort())
-                        .collect(Collectors.joining(","));
+        return externalKafka != null ? externalKafka : formatAddresses(listNodes(Role.BROKER));
+    }
+
+    ClusterTopology withBrokerCount(int newBrokerCount) {
+        return new ClusterTopology(
+                workerCount,
+                coordinatorCount,
+                newBrokerCount,
+                externalKafka,
+                basePort,
+                threadCount,
+                workerHeap,
+                sync,
+                pinWorkers,
+                access);
+    }
+
+    static String formatAddresses(List<LocalNode> brokers) {
+        return brokers.stream()
+                .map(node -> LocalNode.HOST + ":" + node.getClientPort())
+                .collect(Collectors.joining(","));
     }
 
     List<LocalNode> listNodes(Role... roles) {

@@ -48,13 +48,14 @@ public final class LocalCluster {
         Files.createDirectories(directory);
         try (FileChannel lockFile = openLockFile();
                 var _ = lockFile.lock()) {
-            ClusterTopology previous = findTopology().orElse(topology);
+            Optional<ClusterTopology> stored = findTopology();
+            ClusterTopology previous = stored.orElse(topology);
             validateChange(previous, topology);
             List<NodeProcess> removed = new ArrayList<>(listProcesses(previous, Role.values()));
             removed.removeAll(listProcesses(topology, Role.values()));
             NodeProcess.stopAll(removed, STOP_TIMEOUT);
             writeTopology(topology);
-            new ClusterStartup(topology, lifetime)
+            new ClusterStartup(topology, lifetime, () -> restoreTopology(stored, topology))
                     .startNodes(List.of(
                             listProcesses(topology, Role.BROKER),
                             listProcesses(topology, Role.COORDINATOR, Role.WORKER)));
@@ -69,10 +70,7 @@ public final class LocalCluster {
                 .map(NodeProcess::node)
                 .toList();
         List<LocalNode> leaders = coordinators.stream()
-                .filter(node -> topology.access()
-                        .tryFetchHealth(node)
-                        .filter(HealthReport::leader)
-                        .isPresent())
+                .filter(node -> isLeader(topology.access(), node))
                 .toList();
         List<LocalStatus.Node> nodes = new ArrayList<>();
         for (NodeProcess process : listProcesses(topology, Role.values())) {
@@ -90,6 +88,25 @@ public final class LocalCluster {
                 access.formatSqlUrl(contact),
                 access.formatHttpUrl(contact),
                 List.copyOf(nodes));
+    }
+
+    /** Returns the URL of a running coordinator. The port of a stopped one may belong to another cluster. */
+    public String requireSqlUrl() throws IOException {
+        ClusterTopology topology = readTopology();
+        ClusterAccess access = topology.access();
+        List<LocalNode> coordinators = requireServingNodes(topology, Role.COORDINATOR);
+        return access.formatSqlUrl(coordinators.stream()
+                .filter(node -> coordinators.size() == 1 || isLeader(access, node))
+                .findFirst()
+                .orElse(coordinators.getFirst()));
+    }
+
+    /** Returns the addresses of the external Kafka cluster, or those of the bundled brokers that are running. */
+    public String requireKafka() throws IOException {
+        ClusterTopology topology = readTopology();
+        return topology.externalKafka() != null
+                ? topology.externalKafka()
+                : ClusterTopology.formatAddresses(requireServingNodes(topology, Role.BROKER));
     }
 
     /** Stops all nodes. Only brokers hold data, so only they are given time to shut down. */
@@ -110,11 +127,37 @@ public final class LocalCluster {
                 .orElse(List.of()));
     }
 
+    private static boolean isLeader(ClusterAccess access, LocalNode coordinator) {
+        return access.tryFetchHealth(coordinator).filter(HealthReport::leader).isPresent();
+    }
+
+    private List<LocalNode> requireServingNodes(ClusterTopology topology, Role role) {
+        List<LocalNode> nodes = listProcesses(topology, role).stream()
+                .filter(NodeProcess::isServing)
+                .map(NodeProcess::node)
+                .toList();
+        if (nodes.isEmpty()) {
+            throw new CommandException("no %s of the cluster in %s is running; run 'bullpen cluster start'"
+                    .formatted(role.getCommandName(), directory));
+        }
+        return nodes;
+    }
+
+    private boolean hasBrokerData(ClusterTopology topology) {
+        return listProcesses(topology, Role.BROKER).stream()
+                .anyMatch(broker -> Files.exists(broker.directory().resolve("data")));
+    }
+
+    /** Discards the options of a {@code failed} start, except for the size of a Kafka quorum that it has created. */
+    private void restoreTopology(Optional<ClusterTopology> previous, ClusterTopology failed) throws IOException {
+        ClusterTopology defaults = ClusterTopology.createDefault();
+        writeTopology(
+                previous.orElse(hasBrokerData(failed) ? defaults.withBrokerCount(failed.brokerCount()) : defaults));
+    }
+
     private void validateChange(ClusterTopology previous, ClusterTopology next) {
         boolean running = listProcesses(previous, Role.values()).stream().anyMatch(NodeProcess::isRunning);
-        boolean hasBrokerData = listProcesses(previous, Role.BROKER).stream()
-                .anyMatch(broker -> Files.exists(broker.directory().resolve("data")));
-        if (hasBrokerData && previous.brokerCount() != next.brokerCount()) {
+        if (hasBrokerData(previous) && previous.brokerCount() != next.brokerCount()) {
             throw new CommandException(
                     "the Kafka quorum in %s was created with --brokers %d and cannot change; use another --data-dir"
                             .formatted(directory, previous.brokerCount()));

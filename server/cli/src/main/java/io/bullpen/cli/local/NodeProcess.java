@@ -8,9 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -28,14 +30,14 @@ record NodeProcess(LocalNode node, Path directory) {
         Files.createDirectories(directory);
         Files.deleteIfExists(getReadyFile());
         NodeCommandLine commandLine = new NodeCommandLine(topology, node);
-        String token = "-Dbullpen.process=" + UUID.randomUUID();
+        String token = "-D" + Installation.LOCAL_NODE_PROPERTY + "=" + UUID.randomUUID() + formatDirectoryKey();
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), token));
         command.addAll(0, new CorePinning(topology, node).listLauncher());
         command.addAll(commandLine.listJavaOptions());
         command.add(Installation.MAIN_CLASS);
         command.addAll(commandLine.listArguments());
-        command.add("--data-dir=" + directory.resolve("data"));
+        command.add(formatDataOption());
         command.add("--ready-file=" + getReadyFile());
         if (lifetime == LocalCluster.Lifetime.THIS_PROCESS) {
             command.add("--exit-with-parent");
@@ -50,15 +52,22 @@ record NodeProcess(LocalNode node, Path directory) {
         var _ = process.onExit().thenAccept(CHILDREN::remove);
     }
 
-    /** Returns the running process. The token rules out a reused process ID, and a zombie, which has no command line. */
+    /**
+     * Returns the running process. The token rules out a reused process ID, and a zombie, which has no command line. A
+     * copy of the directory has that token too, so the process must also name this directory, by its file key or path.
+     */
     Optional<ProcessHandle> findProcess() {
         try {
             List<String> lines = Files.exists(getProcessFile()) ? Files.readAllLines(getProcessFile()) : List.of();
-            return lines.size() != 2
-                    ? Optional.empty()
-                    : ProcessHandle.of(Long.parseLong(lines.getFirst()))
-                            .filter(process ->
-                                    process.info().commandLine().orElse("").contains(lines.getLast()));
+            if (lines.size() != 2) {
+                return Optional.empty();
+            }
+            boolean hasDirectoryKey = lines.getLast().endsWith(formatDirectoryKey());
+            return ProcessHandle.of(Long.parseLong(lines.getFirst())).filter(process -> {
+                String commandLine = process.info().commandLine().orElse("");
+                return commandLine.contains(lines.getLast())
+                        && (hasDirectoryKey || commandLine.contains(formatDataOption() + " "));
+            });
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -66,6 +75,11 @@ record NodeProcess(LocalNode node, Path directory) {
 
     boolean isRunning() {
         return findProcess().isPresent();
+    }
+
+    /** Returns true if the node runs and has bound its ports, so that no other process can answer on them. */
+    boolean isServing() {
+        return isRunning() && Files.exists(getReadyFile());
     }
 
     /** Returns true once a node that this process started serves requests, and fails if it has exited. */
@@ -109,6 +123,17 @@ record NodeProcess(LocalNode node, Path directory) {
             String excerpt = new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
             return excerpt.replaceFirst("(?sm).*^bullpen: (?=[^\n]*\\z)", "");
         }
+    }
+
+    /** Returns the device and inode of the directory, which a rename keeps and a copy does not. */
+    private String formatDirectoryKey() throws IOException {
+        Object fileKey =
+                Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+        return "@" + Objects.requireNonNullElse(fileKey, directory.toRealPath());
+    }
+
+    private String formatDataOption() {
+        return "--data-dir=" + directory.resolve("data");
     }
 
     private Path getLogFile() {

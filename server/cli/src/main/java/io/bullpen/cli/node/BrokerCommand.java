@@ -44,7 +44,8 @@ public final class BrokerCommand implements Callable<Integer> {
             names = "--sync",
             arity = "1",
             paramLabel = "BOOLEAN",
-            description = "Sync each write to disk. Default: true, unless --quorum has three or more brokers on separate hosts.")
+            description =
+                    "Sync each write to disk. Default: true, unless --quorum has three or more brokers on separate hosts.")
     private @Nullable Boolean sync;
 
     @Option(
@@ -65,8 +66,15 @@ public final class BrokerCommand implements Callable<Integer> {
         List<String> voters = Objects.requireNonNullElse(quorum, List.of(id + "@" + host + ":" + controllerPort));
         Map<String, String> overrides = new TreeMap<>(PropertiesFile.readProperties(propertiesFile));
         overrides.putAll(Objects.requireNonNullElse(properties, Map.of()));
-        BrokerSettings settings =
-                new BrokerSettings(id, dataDirectory, host, port, controllerPort, voters, Objects.requireNonNullElse(sync, BrokerSettings.isSyncNeeded(voters)), overrides);
+        BrokerSettings settings = new BrokerSettings(
+                id,
+                dataDirectory,
+                host,
+                port,
+                controllerPort,
+                voters,
+                Objects.requireNonNullElse(sync, BrokerSettings.isSyncNeeded(voters)),
+                overrides);
         if (!insecure && !settings.isSecured()) {
             lifecycle.checkLoopback(
                     "map every listener to SASL_SSL in listener.security.protocol.map, or pass --insecure");

@@ -1,6 +1,5 @@
 package io.bullpen.cli.node;
 
-import java.util.function.Function;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.Durations;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,13 +97,15 @@ final class KafkaAccessCheck {
     }
 
     /** Repeats the correction until Kafka completes or refuses it. {@code firstResult} gets the outcome for the present brokers. */
-    private CompletableFuture<Void> correctTopics(KafkaLogService log, Namespace namespace, CompletableFuture<Void> firstResult) {
+    private CompletableFuture<Void> correctTopics(
+            KafkaLogService log, Namespace namespace, CompletableFuture<Void> firstResult) {
         if (unsafeTopicAction == UnsafeTopicAction.KEEP) {
             firstResult.complete(null);
             return CompletableFuture.allOf();
         }
         String prefix = namespace.prefix() + ".";
-        Function<String, Map<String, String>> requiredSettings = topic -> SystemTopics.getRequiredSettings(namespace, topic);
+        Function<String, Map<String, String>> requiredSettings =
+                topic -> SystemTopics.getRequiredSettings(namespace, topic);
         return log.correctTopics(prefix, requiredSettings)
                 .thenCompose(basis -> {
                     firstResult.complete(null);
@@ -114,13 +116,13 @@ final class KafkaAccessCheck {
                             "The settings of Bullpen's topics may be unsafe: {}",
                             Scope.unwrapFailure(failure).getMessage());
                     if (LogException.isRefusal(failure)) {
- firstResult.completeExceptionally(failure);
- return CompletableFuture.failedFuture(failure);
-}
-return CompletableFuture.allOf()
-                                    .thenComposeAsync(
-                                            _ -> correctTopics(log, namespace, firstResult),
-                                            CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                        firstResult.completeExceptionally(failure);
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return CompletableFuture.allOf()
+                            .thenComposeAsync(
+                                    _ -> correctTopics(log, namespace, firstResult),
+                                    CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS));
                 });
     }
 

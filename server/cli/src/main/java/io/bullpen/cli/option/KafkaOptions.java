@@ -68,7 +68,7 @@ public final class KafkaOptions {
     public KafkaLogService connectLog() throws IOException, InterruptedException {
         String servers = bootstrapServers != null
                 ? bootstrapServers
-                : directory.openCluster().readTopology().resolveKafka();
+                : directory.openCluster().requireKafka();
         KafkaLogService log = createLog(servers, readProperties());
         try {
             awaitAnswer(log);

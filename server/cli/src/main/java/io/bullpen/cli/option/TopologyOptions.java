@@ -1,6 +1,7 @@
 package io.bullpen.cli.option;
 
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.local.ClusterAccess;
 import io.bullpen.cli.local.ClusterTopology;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -40,7 +41,8 @@ public final class TopologyOptions {
     @Option(
             names = "--sync",
             negatable = true,
-            description = "Make a single broker sync each write to disk. Default: on, except in a temporary cluster.")
+            description =
+                    "Make the bundled brokers sync each write to disk. Default: on, except in a temporary cluster.")
     private @Nullable Boolean sync;
 
     @Option(
@@ -61,6 +63,9 @@ public final class TopologyOptions {
             description = "Require TLS and passwords. See 'bullpen credentials'.")
     private @Nullable Path credentialsDirectory;
 
+    @Option(names = "--no-credentials", description = "Remove the --credentials of an earlier start.")
+    private boolean removesCredentials;
+
     public Optional<Integer> findBasePort() {
         return Optional.ofNullable(basePort);
     }
@@ -69,6 +74,12 @@ public final class TopologyOptions {
         if (brokerCount != null && externalKafka != null) {
             throw new CommandException("--brokers and --kafka exclude each other; pass one of them");
         }
+        if (removesCredentials && credentialsDirectory != null) {
+            throw new CommandException("--credentials and --no-credentials exclude each other; pass one of them");
+        }
+        ClusterAccess access = removesCredentials
+                ? new ClusterAccess(base.access().prefix(), base.access().kafkaConfig(), null)
+                : base.access();
         return new ClusterTopology(
                 Objects.requireNonNullElse(workerCount, base.workerCount()),
                 Objects.requireNonNullElse(coordinatorCount, base.coordinatorCount()),
@@ -79,6 +90,6 @@ public final class TopologyOptions {
                 workerHeap != null ? workerHeap : base.workerHeap(),
                 sync != null ? sync : base.sync(),
                 pinWorkers != null ? pinWorkers : base.pinWorkers(),
-                base.access().withOverrides(prefix, kafkaConfig, credentialsDirectory));
+                access.withOverrides(prefix, kafkaConfig, credentialsDirectory));
     }
 }

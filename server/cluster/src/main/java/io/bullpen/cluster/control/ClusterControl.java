@@ -1,14 +1,14 @@
 package io.bullpen.cluster.control;
 
-import java.util.Optional;
-import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

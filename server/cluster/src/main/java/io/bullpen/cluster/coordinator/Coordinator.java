@@ -1,6 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -16,6 +15,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.cluster.control.SystemTopics;
+import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.source.ArrivalRecorder;
@@ -81,7 +81,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
             Executor planningThread) {
         this.supervisor = supervisor;
         this.planningThread = planningThread;
-        identity = new LeaderEntry(id, environment.transport().getAddress(), sqlAddress, environment.scheduler().getEpochMillis());
+        identity = new LeaderEntry(
+                id,
+                environment.transport().getAddress(),
+                sqlAddress,
+                environment.scheduler().getEpochMillis());
         this.environment = environment;
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);

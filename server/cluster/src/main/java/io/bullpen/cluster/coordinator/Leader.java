@@ -1,9 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.function.BiConsumer;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.cluster.adaptation.SampleCollector;
@@ -20,10 +16,14 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** One term of leadership. */
@@ -40,7 +40,7 @@ final class Leader {
     private final UpdateQueue updates;
     private final QueryMeter meter = new QueryMeter();
     private final Map<Long, CompletableFuture<Catalog>> pendingResults = new TreeMap<>();
-    
+
     /** The addresses whose heartbeats this term has received. Any other one in the catalog may belong to another cluster. */
     private final Set<String> workerAddresses = new HashSet<>();
 
@@ -78,8 +78,7 @@ final class Leader {
                 term,
                 writer,
                 this::pollGenerationChanges,
-                (catalog, hold) -> new HoldProtocol(
-                        catalog, hold, address, sender, membership::hasWorkerBehind));
+                (catalog, hold) -> new HoldProtocol(catalog, hold, address, sender, membership::hasWorkerBehind));
         lastTickMillis = term.getElapsedMillis();
     }
 

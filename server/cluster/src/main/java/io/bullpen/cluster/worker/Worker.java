@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -8,6 +7,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.host.PlanCache;
@@ -366,8 +366,7 @@ public final class Worker implements AutoCloseable {
             LeaderEntry leader = leaderVerifier.findLeader().orElse(null);
             if (leader != null) {
                 environment.sendToLeader(
-                        leader,
-                        new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), table, report));
+                        leader, new NodeMessage.ReaderSample(task.dataflowId(), task.generation(), table, report));
             }
         }
 

@@ -2,21 +2,22 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.protocol.TaskSettings;
-import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
-import java.time.InstantSource;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,7 +85,8 @@ class ForeignClusterTest extends ClusterFixture {
         simulator.runFor(2000);
 
         assertThat(cluster.getNetwork().takeTraffic())
-                .noneMatch(link -> link.sender().equals("copied-coordinator") && link.receiver().equals("worker"));
+                .noneMatch(link -> link.sender().equals("copied-coordinator")
+                        && link.receiver().equals("worker"));
     }
 
     @Test
@@ -104,8 +106,8 @@ class ForeignClusterTest extends ClusterFixture {
 
     private Coordinator startCopiedCoordinator(String address) {
         NodeEnvironment environment = createCopiedEnvironment(address);
-        Coordinator coordinator =
-                new Coordinator(address, address, environment, new LifecycleSupervisor(environment), environment.scheduler());
+        Coordinator coordinator = new Coordinator(
+                address, address, environment, new LifecycleSupervisor(environment), environment.scheduler());
         coordinator.start();
         return coordinator;
     }

@@ -1,10 +1,10 @@
 package io.bullpen.broker.wal;
 
-import org.apache.kafka.common.errors.KafkaStorageException;
-import org.apache.kafka.common.utils.Utils;
 import java.io.IOException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LocalLog;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogSegment;

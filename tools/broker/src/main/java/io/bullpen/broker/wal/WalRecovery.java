@@ -1,8 +1,5 @@
 package io.bullpen.broker.wal;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Stream;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.File;
@@ -15,10 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
