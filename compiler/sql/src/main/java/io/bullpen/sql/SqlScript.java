@@ -5,9 +5,12 @@ import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Lexical operations on a script. They respect quotes and comments, and accept invalid SQL. */
@@ -83,19 +86,26 @@ public final class SqlScript {
 
     /** Replaces each {@code $n} by element n - 1 of {@code literals}, which are SQL text. */
     public static String bindParameters(String script, List<String> literals) {
-        StringBuilder bound = new StringBuilder();
-        int copiedEnd = 0;
-        for (Token parameter : findParameters(script)) {
+        return bindParameters(script, parameter -> {
             int number = parseParameterNumber(parameter);
             if (number > literals.size()) {
                 throw parameter.createError(
                         SqlState.PROTOCOL_VIOLATION,
                         "parameter $%d has no value; %d values were bound".formatted(number, literals.size()));
             }
+            return literals.get(number - 1);
+        });
+    }
+
+    /** Replaces each placeholder by the SQL text that {@code formatter} returns for it. */
+    public static String bindParameters(String script, Function<Token, String> formatter) {
+        StringBuilder bound = new StringBuilder();
+        int copiedEnd = 0;
+        for (Token parameter : findParameters(script)) {
             // The spaces keep "-$1" with a negative value from becoming a comment.
             bound.append(script, copiedEnd, parameter.start())
                     .append(' ')
-                    .append(literals.get(number - 1))
+                    .append(formatter.apply(parameter))
                     .append(' ');
             copiedEnd = parameter.end();
         }
@@ -124,6 +134,26 @@ public final class SqlScript {
         return streamTokens(script)
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
                 .toList();
+    }
+
+    /**
+     * Returns the placeholders that stand where the grammar may require a plain literal: a count, an interval, or the value of
+     * a setting or option. The type of such a literal cannot affect a result.
+     */
+    public static Set<Token> findLiteralParameters(String script) {
+        return streamTokens(script + "\n;")
+                .gather(Gatherers.windowSliding(3))
+                .filter(tokens -> tokens.size() == 3 && tokens.get(1).kind() == Token.Kind.PARAMETER)
+                .filter(tokens -> requiresLiteral(tokens.getFirst(), tokens.getLast()))
+                .map(tokens -> tokens.get(1))
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean requiresLiteral(Token previous, Token next) {
+        return Stream.of("interval", "limit", "offset", "fetch", "forward", "first", "next", "partition", "to")
+                        .anyMatch(previous::matches)
+                || Stream.of("preceding", "following").anyMatch(next::matches)
+                || (previous.matches("=") && Stream.of(",", ")", ";").anyMatch(next::matches));
     }
 
     public static int parseParameterNumber(Token parameter) {

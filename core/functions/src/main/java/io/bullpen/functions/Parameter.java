@@ -28,7 +28,12 @@ public sealed interface Parameter {
         public static final int SCALE = 9;
     }
 
-    record StringLiteral() implements Parameter {}
+    /** A constant string. {@code sample} is a valid one, with which a statement is described before its values are known. */
+    record StringLiteral(String sample) implements Parameter {
+        public StringLiteral() {
+            this("1");
+        }
+    }
 
     /** One of the upper-case {@code choices}, written in any case. */
     record Keyword(List<String> choices) implements Parameter {}

@@ -57,7 +57,7 @@ public final class TimeFunctions {
 
     /** Takes a timestamp and then a time zone. Yields the wall-clock time of that zone. */
     public static final FunctionDefinition FROM_UTC_TIMESTAMP = defineFunction("FROM_UTC_TIMESTAMP")
-            .withParameters(TIMESTAMP, new Parameter.StringLiteral())
+            .withParameters(TIMESTAMP, new Parameter.StringLiteral("UTC"))
             .withResultType(arguments ->
                     SqlType.ofTimestamp(Math.max(0, arguments.getFirst().type().precision())))
             .buildWithKernel(call ->

@@ -120,6 +120,10 @@ interface BackendMessage {
             writeString(body, "S" + severity);
             writeString(body, "V" + severity);
             writeString(body, "C" + code);
+            if (message.equals(PreparedCommand.CHANGED_COLUMNS_MESSAGE)) {
+                // JDBC and asyncpg prepare the statement again when the error names this routine of PostgreSQL.
+                writeString(body, "RRevalidateCachedQuery");
+            }
             writeString(body, "M" + message);
             if (position > 0) {
                 writeString(body, "P" + position);

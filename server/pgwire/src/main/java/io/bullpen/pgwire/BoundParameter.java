@@ -1,6 +1,5 @@
 package io.bullpen.pgwire;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
@@ -19,11 +18,6 @@ record BoundParameter(WireType type, WireType textType, String sample) {
         return switch (declaredType) {
             case UNKNOWN -> ofUndeclared(inferred, text);
             case TEXT, VARCHAR, BPCHAR -> new BoundParameter(declaredType, declaredType, text);
-            // The sample of INT8 exceeds an INT, and would be out of range for an argument such as that of ROUND.
-            case INT8 ->
-                inferred.type().equals(SqlType.BIGINT)
-                        ? new BoundParameter(declaredType, declaredType, text)
-                        : ofType(declaredType);
             default -> ofType(declaredType);
         };
     }
@@ -35,6 +29,10 @@ record BoundParameter(WireType type, WireType textType, String sample) {
                 yield ofType(inferred.type().isDate() ? WireType.DATE : timestampType);
             }
             case INTERVAL -> new BoundParameter(WireType.TEXT, WireType.TEXT, sample);
+            case DECIMAL, DOUBLE -> {
+                WireType type = WireType.ofColumn(inferred.type());
+                yield new BoundParameter(type, type, ParameterLiterals.convertText(type, inferred.sample()));
+            }
             // Text stays a string literal, so that 1.5 can be compared with an integer column.
             default -> new BoundParameter(WireType.ofColumn(inferred.type()), WireType.TEXT, sample);
         };

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.ValueText;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,10 +20,14 @@ import java.util.regex.Pattern;
  * value is always exactly one literal.
  */
 final class ParameterLiterals {
+    static final String NULL = "NULL";
+
     private static final Instant BINARY_EPOCH = Instant.EPOCH.plus(WireType.EPOCH_MICROS, ChronoUnit.MICROS);
 
     /** JDBC's setDate appends the client's offset, which does not change the date. */
     private static final Pattern DATE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)( [+-][\\d:]+)?");
+
+    private static final Pattern INTEGER = Pattern.compile("-?\\d+|'-?\\d{1,18}'");
 
     private ParameterLiterals() {}
 
@@ -31,7 +36,11 @@ final class ParameterLiterals {
             case BOOL -> ValueText.parseValue(text, SqlType.BOOLEAN).toString();
             case INT2, INT4 -> ValueText.parseValue(text, SqlType.INT).toString();
             case INT8 -> ValueText.parseValue(text, SqlType.BIGINT).toString();
-            case NUMERIC -> ValueText.parseNumber(text).toPlainString();
+            // asyncpg sends a float as its exact decimal expansion, which has about 50 digits.
+            case NUMERIC ->
+                ValueText.parseNumber(text)
+                        .round(new MathContext(SqlType.MAX_DECIMAL_PRECISION))
+                        .toPlainString();
             case FLOAT4, FLOAT8 -> {
                 // Only a literal with an exponent is a DOUBLE.
                 String number = ValueText.parseValue(text, SqlType.DOUBLE).toString();
@@ -64,12 +73,25 @@ final class ParameterLiterals {
         return convertText(type, value.toString());
     }
 
+    /** Returns {@code literal} as one operand of {@code type}. By itself, 2 is an INT, and NULL takes the type of its context. */
+    static String formatOperand(WireType type, String literal) {
+        boolean isNull = literal.equals(NULL);
+        boolean needsCast = switch (type) {
+            case INT8, NUMERIC -> isNull || INTEGER.matcher(literal).matches();
+            case BOOL, INT2, INT4, FLOAT4, FLOAT8, DATE, TIMESTAMP, TIMESTAMPTZ -> isNull;
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> false;
+        };
+        if (!needsCast) {
+            return literal.startsWith("-") ? "(" + literal + ")" : literal;
+        }
+        return "CAST(%s AS %s)".formatted(literal, (type == WireType.FLOAT4 ? WireType.FLOAT8 : type).getCatalogName());
+    }
+
     /** Returns a literal that has {@code type}, with which a statement is described before its values are known. */
     static String createSample(WireType type) {
         return convertText(
                 type,
                 switch (type) {
-                    case INT8 -> Long.toString(1L << Integer.SIZE);
                     case NUMERIC -> "1.0";
                     case DATE -> "2000-01-01";
                     case TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";

@@ -20,6 +20,7 @@ final class Portal implements AutoCloseable {
     private final UnaryOperator<QueryException> errorMapper;
     private final Queue<List<@Nullable Object>> pendingRows = new ArrayDeque<>();
     private @Nullable Result result;
+    private boolean suspended;
 
     /** Creates a portal for {@code action}, which is null for SQL text without a statement. */
     Portal(Execution.@Nullable Action action, RowFormat format, UnaryOperator<QueryException> errorMapper) {
@@ -33,6 +34,7 @@ final class Portal implements AutoCloseable {
     }
 
     void execute(MessageChannel channel, int rowLimit, Duration timeout, Consumer<Result.Deallocation> deallocator) {
+        suspended = false;
         try {
             channel.getCancellation()
                     .runCancellable(timeout, () -> channel.write(transferResult(channel, rowLimit, deallocator)));
@@ -45,6 +47,9 @@ final class Portal implements AutoCloseable {
     @Override
     public void close() {
         if (result instanceof Result.Rows rows) {
+            if (suspended) {
+                rows.cursor().discardRemaining();
+            }
             rows.cursor().close();
         } else if (result instanceof Result.CopyOut copy) {
             copy.lines().close();
@@ -87,6 +92,7 @@ final class Portal implements AutoCloseable {
             channel.awaitCapacity();
             channel.write(BackendMessage.ofDataRow(format, pendingRows.remove()));
         }
+        suspended = true;
         return BackendMessage.PORTAL_SUSPENDED;
     }
 

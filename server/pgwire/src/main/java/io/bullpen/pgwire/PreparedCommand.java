@@ -9,30 +9,47 @@ import io.bullpen.session.Execution;
 import io.bullpen.session.SqlSession;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.InferredParameter;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.lexer.Lexer;
+import io.bullpen.sql.lexer.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. Binding substitutes literals, so any statement can take parameters. */
 final class PreparedCommand {
+    static final String CHANGED_COLUMNS_MESSAGE = "cached plan must not change result type";
+
+    private static final List<String> ROWLESS_KEYWORDS =
+            List.of("create", "alter", "drop", "insert", "update", "delete", "set", "declare", "copy");
+
     private final SqlSession session;
     private final SqlTemplate template;
+    private final boolean mayReturnRows;
     private final List<BoundParameter> parameters = new ArrayList<>();
 
-    /** True if the client has received the result columns, and will decode every execution's rows by them. */
-    private boolean described;
+    /** The columns that the client may have received. It decodes the rows of every later execution by them. */
+    private @Nullable List<Column> reportedColumns;
+
+    /** The names and types of the columns with the sample values, which change only with the catalog. */
+    private @Nullable List<String> signature;
 
     PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes) {
         this.session = session;
-        this.template = new SqlTemplate(sql);
-        List<InferredParameter> inferred = template.getParameterCount() == 0 ? List.of() : session.inferParameters(sql);
+        Token keyword = new Lexer(sql, 0).readToken();
+        this.mayReturnRows = ROWLESS_KEYWORDS.stream().noneMatch(keyword::matches);
+        List<InferredParameter> inferred =
+                SqlScript.countParameters(sql) == 0 ? List.of() : session.inferParameters(sql);
         for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
             parameters.add(BoundParameter.of(
                     index < declaredTypes.size() ? declaredTypes.get(index) : WireType.UNKNOWN,
                     index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT));
         }
+        this.template = new SqlTemplate(sql, getParameterTypes());
     }
 
     List<WireType> getParameterTypes() {
@@ -41,21 +58,37 @@ final class PreparedCommand {
 
     /** Returns the result columns for a Describe message. */
     List<Column> describeColumns() {
-        described = true;
-        return deriveColumns();
-    }
-
-    private List<Column> deriveColumns() {
-        List<String> samples = parameters.stream().map(BoundParameter::sample).toList();
+        List<String> samples = listSamples();
         try {
-            return prepareExecution(samples).map(Execution::columns).orElse(List.of());
+            List<Column> columns = deriveColumns(samples);
+            checkSignature(columns);
+            reportedColumns = columns;
+            return columns;
         } catch (QueryException e) {
-            if (samples.isEmpty()) {
-                throw e;
+            if (samples.isEmpty() || mayReturnRows) {
+                throw template.relocateError(e, samples);
             }
-            // A sample can be invalid where a value is not, as in a window size. Bind reports any real error.
+            // A sample can be invalid where a value is not, as in a table option. Bind reports any real error.
             return List.of();
         }
+    }
+
+    private List<String> listSamples() {
+        return parameters.stream().map(BoundParameter::sample).toList();
+    }
+
+    private List<Column> deriveColumns(List<String> literals) {
+        return prepareExecution(literals).map(Execution::columns).orElse(List.of());
+    }
+
+    private void checkSignature(List<Column> columns) {
+        List<String> current = columns.stream()
+                .map(column -> column.name() + " " + WireType.ofColumn(column.type()))
+                .toList();
+        if (signature != null && !signature.equals(current)) {
+            throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, CHANGED_COLUMNS_MESSAGE);
+        }
+        signature = current;
     }
 
     /** Creates a portal from the parameter formats, values and result formats of a Bind message. */
@@ -74,38 +107,50 @@ final class PreparedCommand {
         }
     }
 
-    /** Drivers cache the description, so an int8 parameter must stay int8 although the literal 5 is an INT. */
+    /** Drivers cache the description, so every execution must have the wire types of the first. */
     private List<Column> describeBoundColumns(Execution execution) {
         List<Column> columns = execution.columns();
-        if (columns.isEmpty() || parameters.isEmpty()) {
-            return columns;
-        }
-        List<Column> expected = deriveColumns();
-        return expected.size() != columns.size()
-                ? columns
-                : IntStream.range(0, columns.size())
-                        .mapToObj(index -> reconcileColumn(expected.get(index), columns.get(index)))
-                        .toList();
+        List<Column> sampled = columns.isEmpty() || parameters.isEmpty() ? columns : deriveSampleColumns(columns);
+        checkSignature(sampled);
+        List<Column> expected = Objects.requireNonNullElse(reportedColumns, sampled);
+        List<Column> reconciled = IntStream.range(0, columns.size())
+                .mapToObj(index -> reconcileColumn(expected.get(index), columns.get(index)))
+                .toList();
+        reportedColumns = reconciled;
+        return reconciled;
     }
 
+    /** Returns {@code boundColumns} if a sample is invalid where the bound value is not. */
+    private List<Column> deriveSampleColumns(List<Column> boundColumns) {
+        try {
+            List<Column> sampled = deriveColumns(listSamples());
+            return sampled.size() == boundColumns.size() ? sampled : boundColumns;
+        } catch (QueryException _) {
+            return boundColumns;
+        }
+    }
+
+    /** A value in the text format takes the type of its context, so {@code 3 * $1} is an INT or a DECIMAL. */
     private Column reconcileColumn(Column expected, Column actual) {
         WireType expectedType = WireType.ofColumn(expected.type());
         WireType actualType = WireType.ofColumn(actual.type());
         if (expectedType == actualType) {
             return actual;
         }
-        boolean losesDigits = switch (expectedType) {
-            case INT4, INT8 -> actualType == WireType.INT8 || actualType == WireType.NUMERIC;
-            case DATE -> actual.type().kind() == TypeKind.TIMESTAMP;
+        boolean keepsValues = switch (expectedType) {
+            case INT8, NUMERIC -> actual.type().isInteger();
+            case TIMESTAMP -> actualType == WireType.DATE;
+            case TEXT ->
+                expected.type().kind() == actual.type().kind() && actual.type().kind() == TypeKind.TIMESTAMP;
             default -> false;
         };
-        if (losesDigits && described) {
+        if (!keepsValues && reportedColumns != null) {
             throw new QueryException(
                     SqlState.DATATYPE_MISMATCH,
                     "the parameter values change column \"%s\" from %s to %s; CAST the parameter to the wider type"
                             .formatted(actual.name(), expected.type(), actual.type()));
         }
-        return losesDigits ? actual : expected;
+        return keepsValues ? expected : actual;
     }
 
     private List<String> readLiterals(FrontendMessage message) {
@@ -122,7 +167,7 @@ final class PreparedCommand {
         for (BoundParameter parameter : parameters) {
             byte[] value = message.readValue();
             if (value == null) {
-                literals.add("NULL");
+                literals.add(ParameterLiterals.NULL);
             } else if (formats.isBinary(literals.size())) {
                 literals.add(ParameterLiterals.convertBinary(parameter.type(), value));
             } else {

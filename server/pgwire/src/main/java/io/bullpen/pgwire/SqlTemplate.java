@@ -2,9 +2,11 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.value.WireType;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.Token;
 import java.util.List;
+import java.util.Set;
 
 /** SQL text with the placeholders {@code $1}, {@code $2}, ... */
 final class SqlTemplate {
@@ -14,16 +16,14 @@ final class SqlTemplate {
 
     private final String sql;
     private final List<Token> placeholders;
-    private final int parameterCount;
+    private final Set<Token> literalPlaceholders;
+    private final List<WireType> parameterTypes;
 
-    SqlTemplate(String sql) {
+    SqlTemplate(String sql, List<WireType> parameterTypes) {
         this.sql = sql;
         this.placeholders = SqlScript.findParameters(sql);
-        this.parameterCount = SqlScript.countParameters(sql);
-    }
-
-    int getParameterCount() {
-        return parameterCount;
+        this.literalPlaceholders = SqlScript.findLiteralParameters(sql);
+        this.parameterTypes = parameterTypes;
     }
 
     String bindLiterals(List<String> literals) {
@@ -35,7 +35,7 @@ final class SqlTemplate {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the parameter values of the statement exceed %d characters".formatted(MAX_BOUND_CHARS));
         }
-        return SqlScript.bindParameters(sql, literals);
+        return SqlScript.bindParameters(sql, placeholder -> formatValue(placeholder, literals));
     }
 
     /** Converts the position of {@code error} from the result of {@link #bindLiterals} to the client's text. */
@@ -52,7 +52,14 @@ final class SqlTemplate {
         return new QueryException(error.getState(), String.valueOf(error.getMessage()), index + 1);
     }
 
-    private static int getBoundLength(Token placeholder, List<String> literals) {
-        return literals.get(SqlScript.parseParameterNumber(placeholder) - 1).length() + PADDING_CHARS;
+    private int getBoundLength(Token placeholder, List<String> literals) {
+        return formatValue(placeholder, literals).length() + PADDING_CHARS;
+    }
+
+    private String formatValue(Token placeholder, List<String> literals) {
+        int index = SqlScript.parseParameterNumber(placeholder) - 1;
+        return literalPlaceholders.contains(placeholder)
+                ? literals.get(index)
+                : ParameterLiterals.formatOperand(parameterTypes.get(index), literals.get(index));
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** {@code DECLARE}, {@code FETCH} and {@code CLOSE}. */
@@ -20,11 +21,13 @@ final class SessionCursors {
 
     private final Map<String, OpenCursor> cursors = new HashMap<>();
 
+    /** The next {@code skipCount} rows belong to a {@code FETCH} whose client did not read them. */
     private record OpenCursor(
             Statement.DeclareCursor declaration,
             List<Column> columns,
             ResultCursor<List<@Nullable Object>> source,
-            Queue<List<@Nullable Object>> pendingRows) {}
+            Queue<List<@Nullable Object>> pendingRows,
+            AtomicLong skipCount) {}
 
     Execution prepareDeclare(Statement.DeclareCursor statement, Execution source) {
         return Execution.withoutRows(() -> {
@@ -40,7 +43,8 @@ final class SessionCursors {
             }
             Result.Rows rows = (Result.Rows) source.action().execute();
             cursors.put(
-                    statement.name(), new OpenCursor(statement, source.columns(), rows.cursor(), new ArrayDeque<>()));
+                    statement.name(),
+                    new OpenCursor(statement, source.columns(), rows.cursor(), new ArrayDeque<>(), new AtomicLong()));
             return new Result.Completion("DECLARE CURSOR");
         });
     }
@@ -94,8 +98,12 @@ final class SessionCursors {
         public List<List<@Nullable Object>> readBatch() throws InterruptedException {
             incomplete = true;
             Queue<List<@Nullable Object>> pendingRows = cursor.pendingRows();
-            if (remainingCount > 0 && pendingRows.isEmpty()) {
-                pendingRows.addAll(cursor.source().readBatch());
+            while (remainingCount > 0
+                    && (!pendingRows.isEmpty()
+                            || pendingRows.addAll(cursor.source().readBatch()))
+                    && cursor.skipCount().get() > 0) {
+                pendingRows.remove();
+                cursor.skipCount().decrementAndGet();
             }
             // A subscription has no last row, so ALL means the rows that are available.
             if (remainingCount == Long.MAX_VALUE && cursor.declaration().source() instanceof Statement.Subscribe) {
@@ -107,6 +115,12 @@ final class SessionCursors {
             }
             incomplete = !batch.isEmpty();
             return batch;
+        }
+
+        @Override
+        public void discardRemaining() {
+            incomplete = false;
+            cursor.skipCount().set(remainingCount);
         }
 
         /** A client discards the rows of a failed {@code FETCH}, so a cursor that continued after one would skip rows. */

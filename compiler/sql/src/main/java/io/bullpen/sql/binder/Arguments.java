@@ -113,7 +113,7 @@ record Arguments(String function, List<Expression> values) {
     }
 
     /** Returns a constant string, or {@code sample} for a parameter whose type is being inferred. */
-    private String getWord(int index, String sample) {
+    String getWord(int index, String sample) {
         Expression value = ParameterInference.resolvePlaceholder(values.get(index), InferredParameter.ofText(sample));
         return Literals.requireConstant(value, SqlType.VARCHAR, describeArgument(index));
     }

@@ -54,7 +54,7 @@ final class LibraryCalls {
             case Parameter.IntegerLiteral(int minimum, int maximum) ->
                 Literals.ofInt(arguments.getIntConstant(index, minimum, maximum));
             case Parameter.Fraction _ -> Literal.of(arguments.getFraction(index).doubleValue(), SqlType.DOUBLE);
-            case Parameter.StringLiteral _ -> Literals.ofString(arguments.getConstant(index, SqlType.VARCHAR));
+            case Parameter.StringLiteral(String sample) -> Literals.ofString(arguments.getWord(index, sample));
             case Parameter.Keyword keyword -> Literals.ofString(arguments.getKeyword(index, keyword.choices()));
             case Parameter.IntervalUnit _ -> Literals.ofInterval(arguments.getUnitNanos(index));
             case Parameter.Omissible omissible -> convertArgument(arguments, index, omissible.parameter());

@@ -7,13 +7,16 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.CastTarget;
+import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
 import io.bullpen.sql.lexer.TypeParser;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +32,9 @@ public final class ParameterInference {
 
     private final Map<Literal, Integer> numbersByPlaceholder = new HashMap<>();
     private final Map<Integer, InferredParameter> parametersByNumber = new HashMap<>();
+
+    /** The parameters that are cast to a string. Their context can still require a form, such as the name of a unit. */
+    private final Set<Integer> textNumbers = new HashSet<>();
 
     private ParameterInference() {}
 
@@ -57,7 +63,13 @@ public final class ParameterInference {
         if (number == null) {
             return value;
         }
-        CURRENT.get().parametersByNumber.putIfAbsent(number, requirement);
+        CURRENT.get()
+                .parametersByNumber
+                .putIfAbsent(
+                        number,
+                        CURRENT.get().textNumbers.contains(number)
+                                ? InferredParameter.ofText(requirement.sample())
+                                : requirement);
         return Literals.ofString(requirement.sample());
     }
 
@@ -77,7 +89,14 @@ public final class ParameterInference {
         while (!cursor.isAtEnd()) {
             Token token = cursor.readToken();
             if (token.kind() == Token.Kind.PARAMETER) {
-                parametersByNumber.computeIfAbsent(SqlScript.parseParameterNumber(token), _ -> readStatedType(cursor));
+                int number = SqlScript.parseParameterNumber(token);
+                InferredParameter stated = textNumbers.contains(number) ? null : readStatedType(cursor);
+                if (InferredParameter.TEXT.equals(stated)
+                        && !cursor.peekToken(-2).matches("interval")) {
+                    textNumbers.add(number);
+                } else if (stated != null) {
+                    parametersByNumber.putIfAbsent(number, stated);
+                }
             }
         }
     }
@@ -90,6 +109,10 @@ public final class ParameterInference {
         }
         if (Stream.of("limit", "offset", "first", "next").anyMatch(previous::matches)) {
             return InferredParameter.of(SqlType.BIGINT);
+        }
+        if (previous.matches("interval")) {
+            boolean hasUnit = Intervals.findUnitNanos(cursor.peekToken().value()) != null;
+            return InferredParameter.ofText(hasUnit ? "1" : "1s");
         }
         return Stream.of("date", "timestamp", "timestamptz", "zone").anyMatch(previous::matches)
                 ? InferredParameter.ofText("2000-01-01")

@@ -245,7 +245,8 @@ final class WindowTableBinder {
         if (!(argument instanceof SqlCharStringLiteral literal)) {
             throw createSignatureError();
         }
-        String name = literal.getValueAs(String.class);
+        String name = new Arguments(TIME_ZONE, List.of(Literals.ofString(literal.getValueAs(String.class))))
+                .getWord(0, "UTC");
         return context.locateErrors(
                 argument, () -> TimeFunctions.parseZone(name).getId());
     }

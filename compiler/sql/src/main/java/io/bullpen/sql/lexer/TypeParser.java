@@ -46,6 +46,11 @@ public final class TypeParser {
             case "bigint", "int8" -> SqlType.BIGINT;
             case "double", "float", "float8" -> {
                 cursor.tryConsume("precision");
+                if (name.matches("float") && cursor.tryConsume("(")) {
+                    // PostgreSQL's FLOAT with fewer bits is single precision, which does not exist here.
+                    var _ = cursor.readInteger("the precision of FLOAT", 25, 53);
+                    cursor.expectTokens(")");
+                }
                 yield SqlType.DOUBLE;
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);

@@ -34,11 +34,19 @@ public interface ResultCursor<T> extends AutoCloseable {
             }
 
             @Override
+            public void discardRemaining() {
+                source.discardRemaining();
+            }
+
+            @Override
             public void close() {
                 source.close();
             }
         };
     }
+
+    /** Precedes {@link #close} if the client has stopped reading by choice, and not after a failure. */
+    default void discardRemaining() {}
 
     @Override
     default void close() {}

@@ -1,0 +1,147 @@
+package io.bullpen.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.JDBCType;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The types of parameters, and the columns that a driver caches. Results are binary from the second execution. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PreparedStatementTest {
+    @AutoClose
+    private final TestCoordinator leader = new TestCoordinator();
+
+    @AutoClose
+    private Connection connection;
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        connection = leader.connect("prepareThreshold=1");
+        execute("CREATE TABLE t (i INT PRIMARY KEY, n DECIMAL(9, 2), ts TIMESTAMP(3))");
+        execute("INSERT INTO t VALUES (7, 100.10, '2020-01-01 10:20:30')");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            SELECT i / ? FROM t                           | NUMERIC | 2          | 3.5
+            SELECT i / ? FROM t                           | NUMERIC | -2         | -3.5
+            SELECT i * ? FROM t                           | BIGINT  | 1000000000 | 7000000000
+            SELECT COALESCE(?, i) / 2 FROM t              | DOUBLE  |            | 3.5
+            SELECT COALESCE(?, i) / 2 FROM t              | NUMERIC |            | 3.5
+            SELECT COALESCE(?, i) * 1000000000 FROM t     | BIGINT  |            | 7000000000
+            SELECT i FROM t WHERE 3.5 = ? / 2             | NUMERIC | 7          | 7
+            SELECT ?::text                                | INTEGER | -5         | -5
+            SELECT ?::text                                | NUMERIC | -5.5       | -5.5
+            SELECT ?::FLOAT(53) / 2                       | INTEGER | 7          | 3.5
+            SELECT ROUND(n, ?) FROM t                     | BIGINT  | 0          | 100
+            SELECT i FROM t LIMIT ?                       | BIGINT  | 1          | 7
+            SELECT EXTRACT(SECOND FROM ts + INTERVAL ? SECOND) FROM t | BIGINT | 5 | 35
+            SELECT COUNT(*) FROM pg_type WHERE oid IN (?) | BIGINT  | 23         | 1
+            """)
+    void keepsTheDeclaredType(String sql, JDBCType type, BigDecimal value, BigDecimal expected) throws SQLException {
+        PreparedStatement select = connection.prepareStatement(sql);
+        for (int execution = 0; execution < 3; execution++) {
+            select.setObject(1, value, type.getVendorTypeNumber());
+            assertThat(new BigDecimal(readValue(select.executeQuery()))).isEqualByComparingTo(expected);
+        }
+    }
+
+    @Test
+    void keepsTheDeclaredTypeInAnUpdate() throws SQLException {
+        PreparedStatement update = connection.prepareStatement("UPDATE t SET n = i / ? WHERE i = ?");
+        update.setBigDecimal(1, BigDecimal.TWO);
+        update.setLong(2, 7);
+        update.execute();
+
+        assertThat(readValue(connection.createStatement().executeQuery("SELECT n FROM t")))
+                .isEqualTo("3.50");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT ABS(?) / 2           | 7                                                 | 3.5
+            SELECT i FROM t WHERE n > ? | 100.099999999999994315658113919198513031005859375 | 7
+            """)
+    void keepsTheInferredType(String sql, String value, BigDecimal expected) throws SQLException {
+        PreparedStatement select = connection.prepareStatement(sql);
+        select.setObject(1, value, Types.OTHER);
+
+        assertThat(new BigDecimal(readValue(select.executeQuery()))).isEqualByComparingTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b BIGINT PRIMARY KEY, a BIGINT", "a DOUBLE, b BIGINT PRIMARY KEY"})
+    void makesTheDriverPrepareAgainAfterTheColumnsHaveChanged(String columns) throws SQLException {
+        execute("CREATE TABLE u (a BIGINT, b BIGINT PRIMARY KEY)");
+        PreparedStatement select = connection.prepareStatement("SELECT * FROM u");
+        select.executeQuery().close();
+        select.executeQuery().close();
+
+        try (Connection other = leader.connect("")) {
+            other.createStatement()
+                    .execute("DROP TABLE u; CREATE TABLE u (" + columns + "); INSERT INTO u (a, b) VALUES (1, 2)");
+        }
+
+        ResultSet rows = select.executeQuery();
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getLong("a")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FROM_UTC_TIMESTAMP(ts, ?)  | Asia/Tokyo | 2020-01-01 19:20:30
+            ts - INTERVAL ?            | 2 days     | 2019-12-30 10:20:30
+            ts - INTERVAL ? HOUR       | 2          | 2020-01-01 08:20:30
+            DATE_TRUNC(?::VARCHAR, ts) | minute     | 2020-01-01 10:20:00
+            """)
+    void describesAStatementWhoseParameterNeedsACertainForm(String expression, String value, String expected)
+            throws SQLException {
+        PreparedStatement select = connection.prepareStatement("SELECT " + expression + " FROM t");
+        assertThat(select.getMetaData()).isNotNull();
+        select.setString(1, value);
+
+        assertThat(readValue(select.executeQuery())).startsWith(expected);
+    }
+
+    @Test
+    void reportsTheErrorOfAQueryThatCannotBeDescribed() throws SQLException {
+        assertThatThrownBy(connection.prepareStatement("SELECT ?, missing FROM t")::getMetaData)
+                .hasMessageContaining("missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 8", "2, 9"})
+    void continuesACursorAfterAFetchWithARowLimit(int rowCount, String expected) throws SQLException {
+        execute("INSERT INTO t (i) VALUES (8), (9)");
+        execute("DECLARE c CURSOR WITH HOLD FOR SELECT i FROM t ORDER BY i");
+        Statement fetch = connection.createStatement();
+        fetch.setMaxRows(1);
+
+        assertThat(readValue(fetch.executeQuery("FETCH " + rowCount + " FROM c")))
+                .isEqualTo("7");
+        assertThat(readValue(fetch.executeQuery("FETCH 1 FROM c"))).isEqualTo(expected);
+    }
+
+    private void execute(String sql) throws SQLException {
+        connection.createStatement().execute(sql);
+    }
+
+    private static String readValue(ResultSet rows) throws SQLException {
+        assertThat(rows.next()).isTrue();
+        return rows.getString(1);
+    }
+}
