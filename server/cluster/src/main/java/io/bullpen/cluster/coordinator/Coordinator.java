@@ -53,6 +53,8 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements ClusterControl, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final int RETRY_MILLIS = 500;
+    private static final long FIRST_HEARTBEAT_TIMEOUT_MILLIS = 4000;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
@@ -66,6 +68,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
+
+    /** The consecutive terms without a heartbeat. If no worker runs, each change of the leader only closes SQL sessions. */
+    private int silentTermCount;
 
     /**
      * Creates a standby.
@@ -239,7 +244,15 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     catalog -> {
                         LOGGER.info(
                                 "Coordinator {} leads from catalog version {}", identity.nodeId(), catalog.version());
-                        Leader elected = new Leader(environment, newTerm, writer, statistics, supervisor);
+                        Leader elected = new Leader(
+                                environment,
+                                newTerm,
+                                writer,
+                                statistics,
+                                supervisor,
+                                FIRST_HEARTBEAT_TIMEOUT_MILLIS << Math.min(silentTermCount, MAX_TIMEOUT_DOUBLINGS));
+                        newTerm.addCloseAction(
+                                () -> silentTermCount = elected.hasHeardFromWorker() ? 0 : silentTermCount + 1);
                         elected.start();
                         leader = elected;
                         startMonitors(newTerm, writer, elected.getSamples());

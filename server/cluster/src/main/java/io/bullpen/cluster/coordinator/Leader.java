@@ -31,7 +31,10 @@ final class Leader {
     static final int LEASE_RENEWAL_MILLIS = 1000;
 
     private static final int TICK_MILLIS = 50;
+    private static final int PROBE_INTERVAL_MILLIS = 1000;
 
+    private final NodeEnvironment environment;
+    private final long firstHeartbeatDeadlineMillis;
     private final Scope term;
     private final CatalogWriter writer;
     private final Membership membership;
@@ -56,8 +59,10 @@ final class Leader {
             Scope term,
             CatalogWriter writer,
             StatisticsStore statistics,
-            QueryIsolator isolator) {
-
+            QueryIsolator isolator,
+            long firstHeartbeatTimeoutMillis) {
+        this.environment = environment;
+        firstHeartbeatDeadlineMillis = term.getElapsedMillis() + firstHeartbeatTimeoutMillis;
         this.term = term;
         this.writer = writer;
         membership = new Membership(term);
@@ -84,6 +89,9 @@ final class Leader {
 
     void start() {
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
+        term.schedulePeriodically(
+                PROBE_INTERVAL_MILLIS,
+                () -> membership.probeWorkers(address -> environment.sendMessage(address, new NodeMessage.Probe())));
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextTransaction();
@@ -107,6 +115,10 @@ final class Leader {
         return status;
     }
 
+    boolean hasHeardFromWorker() {
+        return !membership.isEmpty();
+    }
+
     SampleCollector getSamples() {
         return samples;
     }
@@ -116,6 +128,12 @@ final class Leader {
             workerAddresses.add(heartbeat.worker().address());
             membership.onHeartbeat(heartbeat, writer.getCatalog().version(), writer.isConnected());
             heartbeat.tasks().forEach(meter::onReport);
+            membership
+                    .pollDuplicate(heartbeat.worker())
+                    .ifPresent(refusal ->
+                            environment.sendMessage(heartbeat.worker().address(), refusal));
+        } else if (message instanceof NodeMessage.ProbeReply reply) {
+            membership.onProbeReply(reply.worker());
         } else if (message instanceof NodeMessage.HoldReply reply) {
             updates.onHoldReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {
@@ -156,11 +174,14 @@ final class Leader {
     }
 
     /**
-     * A leader that has lost every worker may itself be cut off from them. It lets its lease expire, and leads on unless
+     * A leader that hears from no worker may itself be cut off from them. It lets its lease expire, and leads on unless
      * a standby takes over.
      */
     private void renewLease() {
-        if (!membership.hasLostAllWorkers()) {
+        boolean lacksWorkers = membership.isEmpty()
+                && term.getElapsedMillis() > firstHeartbeatDeadlineMillis
+                && !writer.getCatalog().dataflows().isEmpty();
+        if (!lacksWorkers && !membership.hasLostAllWorkers()) {
             writer.renewLease();
         }
     }

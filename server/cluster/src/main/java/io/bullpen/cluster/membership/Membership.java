@@ -9,12 +9,17 @@ import io.bullpen.environment.Scheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which workers get tasks. A worker that takes part in a second failure within a short time is excluded, for
@@ -52,6 +57,13 @@ public final class Membership {
         /** True if the worker no longer hears from a peer, or from the log while the leader does. */
         boolean disconnected;
 
+        /** When the oldest unanswered probe was sent. */
+        @Nullable
+        Long probeMillis;
+
+        /** The other processes that use this worker's ID, and when each first sent a heartbeat. */
+        final Map<NodeMessage.WorkerIdentity, Long> duplicates = new HashMap<>();
+
         int failureCount;
         long excludedUntilMillis = Long.MIN_VALUE;
 
@@ -66,13 +78,27 @@ public final class Membership {
         lastJoinMillis = startMillis;
     }
 
+    /** A process keeps its worker ID for as long as it sends heartbeats, unless another process has its address. */
     public void onHeartbeat(NodeMessage.Heartbeat heartbeat, long catalogVersion, boolean leaderConnectedToLog) {
         long nowMillis = clock.getElapsedMillis();
         boolean known = members.containsKey(heartbeat.worker().id());
         Member member = members.computeIfAbsent(heartbeat.worker().id(), _ -> new Member(heartbeat));
         boolean joined = !known || !member.heartbeat.worker().equals(heartbeat.worker());
+        boolean silent = nowMillis > member.deadlineMillis;
+        if (!silent
+                && !member.heartbeat
+                        .worker()
+                        .address()
+                        .equals(heartbeat.worker().address())) {
+            member.duplicates.putIfAbsent(heartbeat.worker(), nowMillis);
+            return;
+        }
         if (joined) {
             lastJoinMillis = nowMillis;
+            member.duplicates.clear();
+        }
+        if (joined || silent) {
+            member.probeMillis = null;
         }
         boolean advanced = heartbeat.catalogVersion() > member.heartbeat.catalogVersion();
         boolean current = heartbeat.catalogVersion() >= catalogVersion && heartbeat.connectedToLog();
@@ -89,6 +115,37 @@ public final class Membership {
             streamUnreachable(failure)
                     .forEach(peer ->
                             peer.deadlineMillis = Math.min(peer.deadlineMillis, nowMillis + getConfirmationMillis()));
+        }
+    }
+
+    /** Returns the message that ends {@code worker}, if the owner of its ID has outlived its start and is not about to exit. */
+    public Optional<NodeMessage.DuplicateId> pollDuplicate(NodeMessage.WorkerIdentity worker) {
+        return Optional.ofNullable(members.get(worker.id()))
+                .filter(owner -> !owner.heartbeat.draining()
+                        && owner.heartbeatMillis - computeTimeoutMillis()
+                                > owner.duplicates.getOrDefault(worker, Long.MAX_VALUE))
+                .map(owner -> {
+                    owner.duplicates.remove(worker);
+                    return new NodeMessage.DuplicateId(
+                            worker, owner.heartbeat.worker().address());
+                });
+    }
+
+    /** Passes the address of each worker that sends heartbeats to {@code sender}. A worker fails if it answers no probe. */
+    public void probeWorkers(Consumer<String> sender) {
+        long nowMillis = clock.getElapsedMillis();
+        for (Member member : members.values()) {
+            if (nowMillis <= member.deadlineMillis) {
+                member.probeMillis = Objects.requireNonNullElse(member.probeMillis, nowMillis);
+                sender.accept(member.heartbeat.worker().address());
+            }
+        }
+    }
+
+    public void onProbeReply(NodeMessage.WorkerIdentity worker) {
+        Member member = members.get(worker.id());
+        if (member != null && member.heartbeat.worker().equals(worker)) {
+            member.probeMillis = null;
         }
     }
 
@@ -114,6 +171,9 @@ public final class Membership {
             member.deadlineMillis += pauseMillis;
             member.heartbeatMillis = Math.min(member.heartbeatMillis + pauseMillis, clock.getElapsedMillis());
             member.catalogProgressMillis += pauseMillis;
+            if (member.probeMillis != null) {
+                member.probeMillis += pauseMillis;
+            }
         }
     }
 
@@ -132,6 +192,10 @@ public final class Membership {
     /** Returns true if workers have sent heartbeats to this leader, and all of them have stopped. */
     public boolean hasLostAllWorkers() {
         return !members.isEmpty() && streamMembers(ClusterStatus.State.FAILED).count() == members.size();
+    }
+
+    public boolean isEmpty() {
+        return members.isEmpty();
     }
 
     /** Returns true if a new leader may simply not have heard from the worker of {@code slot} yet. */
@@ -276,7 +340,9 @@ public final class Membership {
         long nowMillis = clock.getElapsedMillis();
         long catalogTimeoutMillis =
                 Math.max(CATALOG_TIMEOUT_MILLIS, members.size() * CATALOG_TIMEOUT_MILLIS_PER_WORKER);
-        if (nowMillis > member.deadlineMillis || nowMillis > member.catalogProgressMillis + catalogTimeoutMillis) {
+        if (nowMillis > member.deadlineMillis
+                || nowMillis > member.catalogProgressMillis + catalogTimeoutMillis
+                || (member.probeMillis != null && nowMillis > member.probeMillis + 3 * computeTimeoutMillis())) {
             return ClusterStatus.State.FAILED;
         }
         if (member.heartbeat.draining()) {

@@ -67,6 +67,15 @@ public sealed interface NodeMessage {
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 
+    /** Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show. */
+    record Probe() implements NodeMessage {}
+
+    /** Answers a {@link Probe}. */
+    record ProbeReply(WorkerIdentity worker) implements NodeMessage {}
+
+    /** Ends {@code worker}, because the running process at {@code ownerAddress} has its ID. */
+    record DuplicateId(WorkerIdentity worker, String ownerAddress) implements NodeMessage {}
+
     /** Opens a link, so that the transport reports the receiver's exit. It has no reply. */
     record Ping() implements NodeMessage {}
 

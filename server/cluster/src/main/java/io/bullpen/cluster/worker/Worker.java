@@ -204,6 +204,15 @@ public final class Worker implements AutoCloseable {
             scope.execute(() -> peers.onHeartbeat(address));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
+        } else if (message instanceof NodeMessage.Probe) {
+            leaderVerifier
+                    .findLeader()
+                    .ifPresent(leader -> environment.sendToLeader(leader, new NodeMessage.ProbeReply(identity)));
+        } else if (message instanceof NodeMessage.DuplicateId duplicate
+                && duplicate.worker().equals(identity)) {
+            scope.execute(() -> scope.fail(
+                    new IllegalStateException("the running worker at %s has the ID %s; start this one with another --id"
+                            .formatted(duplicate.ownerAddress(), identity.id()))));
         }
     }
 

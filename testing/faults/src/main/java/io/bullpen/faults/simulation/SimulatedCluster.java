@@ -94,9 +94,13 @@ public final class SimulatedCluster {
     }
 
     public void startWorker(String name, int threadCount) {
+        startWorker(name, name, threadCount);
+    }
+
+    public void startWorker(String name, String workerId, int threadCount) {
         NodeEnvironment environment = replaceProcess(name);
         Worker worker = new Worker(
-                name,
+                workerId,
                 environment,
                 threadCount,
                 _ -> getProcess(name).createThread(),

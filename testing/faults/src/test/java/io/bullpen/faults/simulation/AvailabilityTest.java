@@ -1,6 +1,7 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that the cluster makes progress while a fault lasts. The random scenario checks that only afterwards. */
 class AvailabilityTest {
@@ -58,6 +60,63 @@ class AvailabilityTest {
         assertThat(countRowsDuring(5000)).isPositive();
         assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
                 .allMatch(worker -> worker.state() == ClusterStatus.State.ACTIVE);
+    }
+
+    @Test
+    void replacesLeaderThatHasNeverHeardFromAWorker() {
+        WORKERS.forEach(name -> cluster.getNetwork().cutLink(name, COORDINATORS.getFirst(), FEED_MILLIS));
+        cluster.getProcess(COORDINATORS.getFirst()).kill();
+        cluster.restartNode(COORDINATORS.getFirst());
+        simulator.runFor(20_000);
+
+        assertThat(countRowsDuring(5000)).isPositive();
+    }
+
+    @Test
+    void changesLeadersEverLessOftenWhileNoWorkerRuns() {
+        WORKERS.forEach(name -> cluster.getProcess(name).kill());
+        simulator.runFor(300_000);
+        Coordinator earlier = cluster.findLeader().orElseThrow();
+        simulator.runUntil(() -> !earlier.isLeader() && cluster.findLeader().isPresent(), 100_000);
+        Coordinator leader = cluster.findLeader().orElseThrow();
+
+        assertThat(simulator.runUntil(() -> !leader.isLeader(), 60_000)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void recordsStatementsWhileTheLeaderCannotConnectToWorkers(int cutCount) {
+        WORKERS.subList(0, cutCount)
+                .forEach(name -> cluster.getNetwork().cutLink(COORDINATORS.getFirst(), name, FEED_MILLIS));
+        simulator.runFor(20_000);
+
+        CompletableFuture<?> statement =
+                cluster.executeStatement("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2020-01-01'");
+
+        assertThat(countRowsDuring(5000)).isPositive();
+        assertThat(statement).isCompleted();
+    }
+
+    @Test
+    void endsASecondProcessWithTheIdOfARunningWorker() {
+        int generation = getGeneration();
+        cluster.startWorker("duplicate", WORKERS.getFirst(), 1);
+
+        assertThatThrownBy(() -> simulator.runFor(10_000))
+                .hasMessage("node duplicate failed")
+                .hasStackTraceContaining("has the ID worker-1");
+        assertThat(countRowsDuring(5000)).isPositive();
+        assertThat(getGeneration()).isEqualTo(generation);
+    }
+
+    @Test
+    void endsAPausedWorkerThatHasBeenReplaced() {
+        cluster.getProcess(WORKERS.getFirst()).pause(10_000);
+        simulator.runFor(500);
+        cluster.startWorker("replacement", WORKERS.getFirst(), 1);
+
+        assertThatThrownBy(() -> simulator.runFor(20_000)).hasMessage("node worker-1 failed");
+        assertThat(countRowsDuring(5000)).isPositive();
     }
 
     @Test
