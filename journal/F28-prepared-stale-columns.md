@@ -13,3 +13,5 @@ first portal. A difference gives PostgreSQL's error, with the routine name by wh
 
 The comparison uses the columns for the sample values, and not for the bound ones, so that a value cannot look like a changed catalog.
 A value that changes a column's type is still an error, now for every conversion that does not keep the value.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

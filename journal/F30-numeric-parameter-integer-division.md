@@ -16,3 +16,5 @@ The parameter cases of L7 were fixed with it. A negative value is parenthesized,
 is rounded to 38 digits, because asyncpg sends 100.1 with 48.
 
 A query that was created with such a parameter has stored `/ 2`, and nothing distinguishes it from one that was written so. The changelog has the step.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

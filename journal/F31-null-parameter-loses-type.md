@@ -9,3 +9,5 @@ plain `NULL`, and `reconcileColumn` then kept the described type for values of a
 
 A NULL now gets the cast of [F30](F30-numeric-parameter-integer-division.md). `reconcileColumn` lists the conversions that keep a value,
 where it listed some that do not.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

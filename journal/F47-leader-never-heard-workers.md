@@ -11,3 +11,5 @@ A leader whose catalog has a dataflow now also stops renewing if no worker has r
 
 **Cost.** While no worker runs at all, two coordinators take turns, and each change closes the SQL sessions. The timeout therefore doubles with
 each such term, up to 64 s; `changesLeadersEverLessOftenWhileNoWorkerRuns` checks that.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

@@ -12,3 +12,5 @@ answers. If that is every worker, the leader gives up its lease.
 
 Counting unanswered holds was the first idea. But a long step also delays a hold, and nothing would show when the link works again. The
 transport's thread answers a probe, whatever the tasks do.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

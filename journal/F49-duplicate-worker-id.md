@@ -11,3 +11,5 @@ that names the owner's address once the owner has outlived it by the failure tim
 Preferring the higher incarnation was rejected: that is a wall-clock time, and a mistyped `--id` would end a healthy worker.
 
 **Cost.** A worker that is restarted at another address within 2 s of its death joins only after those 2 s.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

@@ -9,3 +9,5 @@ after which asyncpg and pg8000 failed on the rows.
 
 Zones, intervals and a unit behind `::VARCHAR` now have valid samples. For any other statement that can return rows, Describe reports the
 error, so NoData is never followed by rows. Statements without rows still ignore an invalid sample.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

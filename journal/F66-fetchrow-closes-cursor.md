@@ -9,3 +9,5 @@ row limit looked the same.
 
 `Portal` now tells its rows when it is closed while suspended. The cursor stays open, and skips the rest of that `FETCH`, as PostgreSQL
 does. Reading one row ahead at the limit was rejected, because that blocks on a subscription.
+
+The tests failed before the change, and the reproduction passes on real processes after it.

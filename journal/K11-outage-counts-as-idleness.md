@@ -26,4 +26,4 @@ change of the partition's leader. Heartbeats have no such delay.
 **Changed test.** `advancesOneTimeoutAfterAnOutage` required the advance within 9 s of an outage of 8 s, which is the bug. Its
 replacement allows the 20 s of the new rule and one poll more, and `advancesAfterOneTimeoutWithoutAnOutage` keeps the 9 s where there was no outage.
 
-All five cases failed before the change.
+All five cases failed before the change. After it, the reproduction passed five runs of five.

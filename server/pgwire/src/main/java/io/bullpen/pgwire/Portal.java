@@ -1,6 +1,7 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
 import java.time.Duration;
@@ -21,6 +22,7 @@ final class Portal implements AutoCloseable {
     private final Queue<List<@Nullable Object>> pendingRows = new ArrayDeque<>();
     private @Nullable Result result;
     private boolean suspended;
+    private boolean failed;
 
     /** Creates a portal for {@code action}, which is null for SQL text without a statement. */
     Portal(Execution.@Nullable Action action, RowFormat format, UnaryOperator<QueryException> errorMapper) {
@@ -34,10 +36,17 @@ final class Portal implements AutoCloseable {
     }
 
     void execute(MessageChannel channel, int rowLimit, Duration timeout, Consumer<Result.Deallocation> deallocator) {
+        if (failed) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the portal cannot continue after its error; run the statement again");
+        }
         suspended = false;
+        failed = true;
         try {
             channel.getCancellation()
                     .runCancellable(timeout, () -> channel.write(transferResult(channel, rowLimit, deallocator)));
+            failed = false;
         } catch (QueryException e) {
             close();
             throw errorMapper.apply(e);

@@ -195,6 +195,11 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private static void checkCapacity(Map<String, ?> objects, String kind, String name) {
+        if (!name.isEmpty() && objects.containsKey(name)) {
+            throw new QueryException(
+                    kind.equals(STATEMENT) ? SqlState.DUPLICATE_PREPARED_STATEMENT : SqlState.DUPLICATE_CURSOR,
+                    "%s \"%s\" already exists; close it first".formatted(kind, name));
+        }
         if (objects.size() >= MAX_NAMED_OBJECTS && !objects.containsKey(name)) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,

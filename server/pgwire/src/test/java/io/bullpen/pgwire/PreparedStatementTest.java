@@ -3,6 +3,7 @@ package io.bullpen.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.expectation.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.JDBCType;
@@ -11,6 +12,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.Calendar;
+import java.util.TimeZone;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +137,18 @@ class PreparedStatementTest {
         assertThat(readValue(fetch.executeQuery("FETCH " + rowCount + " FROM c")))
                 .isEqualTo("7");
         assertThat(readValue(fetch.executeQuery("FETCH 1 FROM c"))).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K16", message = "instant in Tokyo")
+    void returnsTheSameInstantToAClientOutsideUtc() throws SQLException {
+        ResultSet rows = connection.createStatement().executeQuery("SELECT ts FROM t");
+        assertThat(rows.next()).isTrue();
+
+        assertThat(rows.getTimestamp(1, Calendar.getInstance(TimeZone.getTimeZone("Asia/Tokyo")))
+                        .toInstant())
+                .as("instant in Tokyo")
+                .isEqualTo("2020-01-01T10:20:30Z");
     }
 
     private void execute(String sql) throws SQLException {

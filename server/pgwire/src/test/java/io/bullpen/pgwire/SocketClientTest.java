@@ -3,6 +3,7 @@ package io.bullpen.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.expectation.ExpectedFailure;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -20,6 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SocketClientTest {
+    private static final String BIND_PORTAL = "Bp" + "\0".repeat(8);
+
     @AutoClose
     private final TestCoordinator coordinator = new TestCoordinator();
 
@@ -79,6 +83,56 @@ class SocketClientTest {
             coordinator.blockedCursors.acquire();
         }
         assertThat(coordinator.closedCursors.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void refusesToContinueAPortalThatHasFailed() throws Exception {
+        try (Socket socket = openSession()) {
+            sendQuery(socket, "BEGIN; SET statement_timeout = 50");
+            sendMessages(socket, "P\0" + TestCoordinator.SELECT_BLOCKED + "\0\0\0", BIND_PORTAL);
+            sendMessages(socket, "Ep\0\0\0\0\1", "S", "Ep\0\0\0\0\1", "S", "X");
+
+            assertThat(readStates(socket)).containsExactly("57014", "55000");
+        }
+    }
+
+    @Test
+    void refusesASecondStatementOrPortalWithTheSameName() throws Exception {
+        try (Socket socket = openSession()) {
+            sendMessages(socket, "Ps\0SELECT 1\0\0\0", "Ps\0SELECT 2\0\0\0", "S");
+            sendMessages(socket, "P\0SELECT 1\0\0\0", "P\0SELECT 2\0\0\0", BIND_PORTAL, BIND_PORTAL, "S", "X");
+
+            assertThat(readStates(socket)).containsExactly("42P05", "42P03");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K21", message = "last transaction status")
+    void reportsAFailedTransactionBlock() throws Exception {
+        try (Socket socket = openSession()) {
+            sendQuery(socket, "BEGIN; SELECT missing");
+            sendMessages(socket, "X");
+            byte[] response = socket.getInputStream().readAllBytes();
+
+            assertThat((char) response[response.length - 1])
+                    .as("last transaction status")
+                    .isEqualTo('E');
+        }
+    }
+
+    private static List<String> readStates(Socket socket) throws IOException {
+        return new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1)
+                .findAll("\0C(\\w{5})\0")
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** The first character of each message is its type. */
+    private static void sendMessages(Socket socket, String... messages) throws IOException {
+        for (String message : messages) {
+            socket.getOutputStream().write(message.charAt(0));
+            sendBody(socket, message.substring(1));
+        }
     }
 
     private Socket openSession() throws IOException {
