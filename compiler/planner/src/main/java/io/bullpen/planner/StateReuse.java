@@ -9,9 +9,12 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.sharing.DemandPushdown;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides whether a new definition of a query can continue from the state of the old one. */
 public final class StateReuse {
@@ -26,10 +29,27 @@ public final class StateReuse {
                         old.id(), old.name(), plan, old.startNanos(), strategy, old.format(), old.partitionCount())
                 .withOperatorsOf(old);
         // A placement refers to the keys of the first operator, so it applies to the plan only if that operator is
-        // equal.
+        // equal. The plans are then compared as they run, because a branch of a union or join ignores the placement.
         boolean reusable = (plan.equals(old.plan()) && strategy == old.strategy())
-                || coversState(buildPlan(old.withPlacement(Placement.DEFAULT)), buildPlan(candidate));
+                || (coversState(buildPlan(old.withPlacement(Placement.DEFAULT)), buildPlan(candidate))
+                        && coversState(buildPlan(old), buildPlan(candidate.withPlacement(old.placement()))));
         return reusable ? Optional.of(new Partitioning(strategy, old.placement())) : Optional.empty();
+    }
+
+    /** Returns the IDs of the stateful nodes of {@code query}, each after its inputs. Saved state is stored in this order. */
+    public static List<String> listStateIds(StandingQuery query) {
+        List<PhysicalNode> nodes = buildPlan(query).nodes();
+        Map<String, Set<String>> stateIdsByNodeId = new HashMap<>();
+        for (PhysicalNode node : nodes) {
+            Set<String> stateIds = new LinkedHashSet<>();
+            node.inputIds().forEach(inputId -> stateIds.addAll(Objects.requireNonNull(stateIdsByNodeId.get(inputId))));
+            if (node.operator() instanceof PhysicalOperator.Stateful) {
+                stateIds.add(node.id());
+            }
+            stateIdsByNodeId.put(node.id(), stateIds);
+        }
+        return List.copyOf(
+                Objects.requireNonNull(stateIdsByNodeId.get(nodes.getLast().id())));
     }
 
     private static PhysicalPlan buildPlan(StandingQuery query) {

@@ -2,12 +2,15 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
+import io.bullpen.plan.logical.ResultTiming;
+import io.bullpen.plan.logical.ResultTiming.DelayedWindow;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the event time of a cut. {@code Long.MIN_VALUE}, the beginning, is never moved. */
@@ -32,7 +35,8 @@ public final class CutTimes {
      */
     public static Replacement planReplacement(QueryEntry old, LogicalPlan newPlan, long earliestCutNanos) {
         List<Window> newWindows = listWindows(newPlan);
-        boolean overlapping = newWindows.stream().anyMatch(window -> getPeriodNanos(window) < window.sizeNanos());
+        boolean overlapping = newWindows.stream().anyMatch(window -> getPeriodNanos(window) < window.sizeNanos())
+                || listBranches(newPlan).stream().anyMatch(ResultTiming::hasDelayedWindow);
         long leadNanos =
                 (overlapping ? sumSizes(newWindows) : 0) + newPlan.root().getDelayNanos();
         long earliestStartNanos = Math.max(earliestCutNanos, old.getEntryNanos());
@@ -55,17 +59,45 @@ public final class CutTimes {
         return old.endBy(switchNanos > old.outputStartNanos() ? switchNanos : earliestCutNanos);
     }
 
-    /** Returns the time from which {@code newPlan} continues the output of {@code suspended} without a gap. */
-    public static long findResumptionNanos(QueryEntry suspended, LogicalPlan newPlan) {
-        long endNanos = suspended.endNanos();
-        if (endNanos > suspended.outputStartNanos() && !haveEqualWindows(suspended, newPlan)) {
-            // The rows of the windows that were open are in no result yet.
-            for (Window window : listWindows(suspended.query().plan()).reversed()) {
-                TimeGrid panes = new WindowGrid(window).getPanes();
-                endNanos = panes.getStartNanos(panes.getIndex(endNanos));
-            }
+    /**
+     * Returns the time from which {@code newPlan} continues the output of {@code suspended}, so that no row is omitted or
+     * has a result in both. If that is after the end of {@code suspended}, its definition has to run until then.
+     *
+     * @param keepsOperators true if {@code suspended} has every stateful operator of {@code newPlan}
+     */
+    public static long findResumptionNanos(QueryEntry suspended, LogicalPlan newPlan, boolean keepsOperators) {
+        long endNanos = suspended.getOutputEndNanos();
+        List<ResultTiming> oldBranches = listBranches(suspended.query().plan());
+        List<ResultTiming> newBranches = listBranches(newPlan);
+        if (endNanos == Long.MIN_VALUE
+                || oldBranches.equals(newBranches)
+                || (keepsOperators && isSubsequence(newBranches, oldBranches))) {
+            return endNanos;
         }
-        return Math.max(endNanos, suspended.outputStartNanos());
+        // No branch has a result from this time on, so the rows of the windows that were open can go to the new plan.
+        long lastNanos = oldBranches.stream()
+                .mapToLong(branch -> branch.findOutputEndNanos(endNanos))
+                .max()
+                .orElseThrow();
+        if (lastNanos < suspended.outputStartNanos()) {
+            boolean hasEarlierRows = suspended.query().startNanos() < suspended.outputStartNanos();
+            return hasEarlierRows ? findWindowBoundary(suspended, newPlan, endNanos) : suspended.outputStartNanos();
+        }
+        return Stream.concat(oldBranches.stream(), newBranches.stream())
+                        .allMatch(branch -> branch.isAlignedAt(lastNanos))
+                ? lastNanos
+                : findWindowBoundary(suspended, newPlan, endNanos);
+    }
+
+    /**
+     * Returns true if no branch changes its join delay. Versions divide the output by result time, so another delay would
+     * omit or repeat left rows. Branches correspond in their order, and some can be added or else removed.
+     */
+    public static boolean haveEqualDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        List<Long> oldDelays = ResultTiming.listDelayNanos(oldPlan.root());
+        List<Long> newDelays = ResultTiming.listDelayNanos(newPlan.root());
+        return oldPlan.root().getDelayNanos() == newPlan.root().getDelayNanos()
+                && (isSubsequence(oldDelays, newDelays) || isSubsequence(newDelays, oldDelays));
     }
 
     /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */
@@ -77,18 +109,16 @@ public final class CutTimes {
     }
 
     static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {
-        return listWindows(old.query().plan()).equals(listWindows(newPlan));
+        return listBranches(old.query().plan()).equals(listBranches(newPlan));
     }
 
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
-        List<WindowGrid> windows = Stream.concat(
-                        listWindows(old.query().plan()).stream(), listWindows(newPlan).stream())
-                .map(WindowGrid::new)
-                .toList();
+        List<DelayedWindow> windows =
+                listWindowsToAlign(listBranches(old.query().plan()), listBranches(newPlan));
         long candidateNanos = Math.max(earliestNanos, old.outputStartNanos());
         for (int round = 0; round < MAX_ALIGNMENT_ROUNDS; round++) {
             long previousNanos = candidateNanos;
-            for (WindowGrid window : windows) {
+            for (DelayedWindow window : windows) {
                 candidateNanos =
                         candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roundUpToStart(candidateNanos);
             }
@@ -100,6 +130,34 @@ public final class CutTimes {
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "a replacement would omit results, because the windows of the old and the new definition have no common"
                         + " boundary; create the new definition under another name");
+    }
+
+    /** A delayed branch may have no boundary in common with the others, and needs none if both plans have it. */
+    private static List<DelayedWindow> listWindowsToAlign(
+            List<ResultTiming> oldBranches, List<ResultTiming> newBranches) {
+        IntPredicate continues = index -> oldBranches.size() == newBranches.size()
+                && oldBranches.get(index).equals(newBranches.get(index))
+                && oldBranches.get(index).hasDelayedWindow();
+        return Stream.of(oldBranches, newBranches)
+                .flatMap(branches -> IntStream.range(0, branches.size())
+                        .filter(continues.negate())
+                        .mapToObj(branches::get))
+                .flatMap(branch -> branch.windows().stream())
+                .toList();
+    }
+
+    private static boolean isSubsequence(List<?> part, List<?> whole) {
+        int matchedCount = 0;
+        for (Object element : whole) {
+            if (matchedCount < part.size() && element.equals(part.get(matchedCount))) {
+                matchedCount++;
+            }
+        }
+        return matchedCount == part.size();
+    }
+
+    private static List<ResultTiming> listBranches(LogicalPlan plan) {
+        return ResultTiming.listBranches(plan.root());
     }
 
     private static List<Window> listWindows(LogicalPlan plan) {

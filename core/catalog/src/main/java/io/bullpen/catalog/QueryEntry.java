@@ -4,6 +4,7 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,16 @@ public record QueryEntry(
     /** Returns the event time at which it enters the plan. */
     public long getEntryNanos() {
         return Math.max(query.startNanos(), transfer.entryNanos());
+    }
+
+    /** Returns the end of its interval of the output, which is empty if it ends before its output starts. */
+    public long getOutputEndNanos() {
+        return Math.max(endNanos, outputStartNanos);
+    }
+
+    /** Returns {@link StateTransfer#resetNanos}, or {@code Long.MIN_VALUE} if that is unknown. */
+    public long getResetNanos() {
+        return Objects.requireNonNullElse(transfer.resetNanos(), Long.MIN_VALUE);
     }
 
     public boolean runsAt(long timeNanos) {

@@ -9,20 +9,29 @@ import org.jspecify.annotations.Nullable;
  * @param entryNanos the cut at which it takes over the state of the rows since its start, or {@code Long.MIN_VALUE}
  * @param source the files that it loads there, or null if that state is in the operators of its dataflow
  * @param savedAtEnd true if the tasks write a {@link SavedState} when they pass its end
+ * @param resetNanos the start of the last version up to this one that discarded the query's state, or else
+ *     {@code Long.MIN_VALUE}; null if the release that recorded this version did not store it
  */
 public record StateTransfer(
         @Stored("entryNanos") long entryNanos,
         @Stored("source") @Nullable SavedState source,
-        @Stored("savedAtEnd") boolean savedAtEnd) {
-    public static final StateTransfer NONE = new StateTransfer(Long.MIN_VALUE, null, false);
+        @Stored("savedAtEnd") boolean savedAtEnd,
+
+        @Stored(value = "resetNanos", defaultJson = "null") @Nullable
+        Long resetNanos) {
+    public static final StateTransfer NONE = new StateTransfer(Long.MIN_VALUE, null, false, Long.MIN_VALUE);
 
     static final String NONE_JSON = "{\"entryNanos\":" + Long.MIN_VALUE + ",\"source\":null,\"savedAtEnd\":false}";
 
     public StateTransfer withEntry(long newEntryNanos, @Nullable SavedState newSource) {
-        return new StateTransfer(newEntryNanos, newSource, savedAtEnd);
+        return new StateTransfer(newEntryNanos, newSource, savedAtEnd, resetNanos);
+    }
+
+    public StateTransfer withReset(long newResetNanos) {
+        return new StateTransfer(entryNanos, source, savedAtEnd, newResetNanos);
     }
 
     StateTransfer withSavedAtEnd(boolean newSavedAtEnd) {
-        return new StateTransfer(entryNanos, source, newSavedAtEnd);
+        return new StateTransfer(entryNanos, source, newSavedAtEnd, resetNanos);
     }
 }

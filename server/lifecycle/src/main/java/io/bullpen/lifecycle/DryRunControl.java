@@ -41,6 +41,11 @@ final class DryRunControl implements ClusterControl {
     }
 
     @Override
+    public boolean isDryRun() {
+        return true;
+    }
+
+    @Override
     public ClusterStatus getStatus() {
         return status;
     }

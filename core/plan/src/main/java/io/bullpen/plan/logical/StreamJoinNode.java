@@ -44,6 +44,11 @@ public record StreamJoinNode(
 
     @Override
     public long getDelayNanos() {
-        return LogicalNode.super.getDelayNanos() + (outer || range.asOf() ? range.getDelayNanos() : 0);
+        return LogicalNode.super.getDelayNanos() + (hasLeftRowTimes() ? range.getDelayNanos() : 0);
+    }
+
+    /** Returns true if the event time of a result follows from its left row alone. */
+    boolean hasLeftRowTimes() {
+        return outer || range.asOf();
     }
 }

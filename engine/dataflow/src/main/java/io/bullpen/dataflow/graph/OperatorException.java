@@ -6,7 +6,7 @@ import java.util.List;
 public final class OperatorException extends RuntimeException {
     private final transient List<Integer> queryIds;
 
-    OperatorException(List<Integer> queryIds, Throwable cause) {
+    public OperatorException(List<Integer> queryIds, Throwable cause) {
         super("an operator failed with " + cause, cause);
         this.queryIds = queryIds;
     }

@@ -16,7 +16,6 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,18 +88,24 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public PageList writeQueryState(int queryId) {
+    public PageList writeQueryState(List<String> nodeIds) {
         return StateFileWriter.writeQueryState(
-                listStatefulNodes(queryId), parts.memory().getPages());
+                nodeIds.stream()
+                        .map(id -> Objects.requireNonNull(
+                                parts.state().statefulNodes().get(id), id))
+                        .toList(),
+                parts.memory().getPages());
     }
 
     @Override
-    public void restoreQueryState(int queryId, StoredState stored) {
-        Iterator<StateFileReader.NodeState> states =
-                stored.takeNodeStates().values().iterator();
-        for (StatefulNode node : listStatefulNodes(queryId)) {
-            restoreNode(node, states.next());
-        }
+    public void restoreQueryState(int queryId, List<String> nodeIds, StoredState stored) {
+        stored.takeNodeStates().forEach((name, state) -> {
+            String nodeId = nodeIds.get(Integer.parseInt(name));
+            listStatefulNodes(queryId).stream()
+                    .filter(node -> node.getId().equals(nodeId))
+                    .findFirst()
+                    .ifPresentOrElse(node -> restoreNode(node, state), state::release);
+        });
     }
 
     @Override

@@ -51,11 +51,15 @@ public interface TaskGraph {
     /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, and releases those. */
     void restoreState(StoredState stored);
 
-    /** Returns a snapshot of the operators of one query, after all stages have finished a cut. */
-    PageList writeQueryState(int queryId);
+    /** Returns a snapshot of the nodes {@code nodeIds} of one query, after all stages have finished a cut. */
+    PageList writeQueryState(List<String> nodeIds);
 
-    /** Adds this task's keys from what {@link #writeQueryState} returned in one task, for a query that had all this state. */
-    void restoreQueryState(int queryId, StoredState stored);
+    /**
+     * Adds this task's keys from what {@link #writeQueryState} returned in one task to the nodes of query {@code queryId}.
+     *
+     * @param nodeIds the ID in this graph of each node that was written, including those that the query lacks
+     */
+    void restoreQueryState(int queryId, List<String> nodeIds, StoredState stored);
 
     /** Returns the ID of a stateful node of a query that has neither restored its state nor taken it from an earlier graph. */
     Optional<String> findNewNode(int queryId);

@@ -9,6 +9,7 @@ import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.state.StoredState;
@@ -20,6 +21,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.planner.StateReuse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +108,12 @@ public final class GraphSwitcher {
         for (QueryEntry entry : listQueriesWithState(catalog, start)) {
             SavedState source = entry.transfer().source();
             if (source != null && source.checkpoint().position().equals(start)) {
+                // The saved plan in the successor's cohort gives each saved node the ID that it has in the new plan.
+                StandingQuery saved = Objects.requireNonNull(catalog.queries().get(source.queryId()))
+                        .query();
+                List<String> nodeIds = StateReuse.listStateIds(saved.withOperatorsOf(entry.query()));
                 reads.add(store.readOverlappingFiles(source.queryId(), source.checkpoint())
-                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), files), scope));
+                        .thenAcceptAsync(files -> addQueryState(entry.query().id(), nodeIds, files), scope));
             }
         }
         phase = reads.isEmpty() ? Phase.LOADED : Phase.LOADING;
@@ -119,8 +125,8 @@ public final class GraphSwitcher {
         }
     }
 
-    private void addQueryState(int queryId, List<StoredState> filesByTask) {
-        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, files)));
+    private void addQueryState(int queryId, List<String> nodeIds, List<StoredState> filesByTask) {
+        pendingRestores.add(next -> filesByTask.forEach(files -> next.restoreQueryState(queryId, nodeIds, files)));
     }
 
     /**
@@ -134,21 +140,31 @@ public final class GraphSwitcher {
                 replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
         pendingRestores.forEach(restore -> restore.accept(complete));
         pendingRestores.clear();
-        entries.forEach(entry -> checkState(complete, entry.query(), start));
-        List<Integer> suspendedIds = entries.stream()
+        entries.forEach(entry -> checkState(complete, entry, start));
+        List<StandingQuery> suspended = entries.stream()
                 .filter(entry -> entry.isSavedAt(timeNanos))
-                .map(entry -> entry.query().id())
+                .map(QueryEntry::query)
                 .toList();
-        if (!suspendedIds.isEmpty()) {
-            suspendedIds.forEach(id -> store.addQueryState(id, start, complete.writeQueryState(id), replayPoints));
+        if (!suspended.isEmpty()) {
+            suspended.forEach(query -> store.addQueryState(
+                    query.id(), start, complete.writeQueryState(StateReuse.listStateIds(query)), replayPoints));
             replaceGraph(catalog, catalog.listRunningQueries(task.id().dataflowId(), timeNanos), timeNanos);
         }
     }
 
-    /** A query that started before {@code start} would give wrong results if one of its nodes began empty there. */
-    private static void checkState(TaskGraph next, StandingQuery query, Position start) {
+    /**
+     * A query that started before {@code start} would give wrong results if one of its nodes began empty there. If it
+     * enters the plan there, the state of the other queries is intact, so it fails alone.
+     */
+    private static void checkState(TaskGraph next, QueryEntry entry, Position start) {
+        StandingQuery query = entry.query();
         if (start.isAbove(Position.atTime(query.startNanos()))) {
             next.findNewNode(query.id()).ifPresent(nodeId -> {
+                if (start.equals(Position.atTime(entry.getEntryNanos()))) {
+                    throw new OperatorException(
+                            List.of(query.id()),
+                            new IllegalStateException("the previous version has no state for node " + nodeId));
+                }
                 throw new QueryException(
                         SqlState.DATA_CORRUPTED,
                         "the checkpoint or previous plan has no state for node %s of query \"%s\"; run the release that wrote it"

@@ -31,6 +31,11 @@ public interface ClusterControl {
         return Optional.ofNullable(getCatalog().leader());
     }
 
+    /** Returns true if no worker runs what is recorded, so that a statement must not wait for any progress. */
+    default boolean isDryRun() {
+        return false;
+    }
+
     /** Returns what the workers last reported. */
     ClusterStatus getStatus();
 

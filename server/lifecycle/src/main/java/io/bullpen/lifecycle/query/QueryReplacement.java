@@ -1,9 +1,11 @@
 package io.bullpen.lifecycle.query;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -12,6 +14,7 @@ import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
@@ -28,6 +31,11 @@ final class QueryReplacement {
     static CompletableFuture<Catalog> replaceQuery(
             ChangeContext context, QueryEntry old, QueryDraft draft, Function<StreamEntry, StreamTail> tails) {
         checkCompatible(old, draft);
+        QueryEntry writer = QueryLineage.of(context.catalog(), old).getLastWriter();
+        // A definition that has yet to take the output is skipped, unless its statement has accepted other delays.
+        if (writer.getResetNanos() == old.getResetNanos()) {
+            checkDelays(writer, draft);
+        }
         ChangeContext recording = context.withHistory(Action.REPLACE, ObjectKind.QUERY, draft.name(), draft.sql());
         boolean discardsState = draft.options().discardsState();
         if (!discardsState
@@ -80,13 +88,7 @@ final class QueryReplacement {
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
-        if (!draft.options().discardsState()) {
-            // The versions divide the output by result time, so another delay would omit or repeat left rows.
-            checkUnchanged(
-                    "join delay",
-                    Duration.ofNanos(old.query().plan().root().getDelayNanos()),
-                    Duration.ofNanos(draft.plan().root().getDelayNanos()));
-        }
+        checkDelays(old, draft);
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(
@@ -101,16 +103,36 @@ final class QueryReplacement {
                 draft.options().written().get("retention"));
     }
 
+    private static void checkDelays(QueryEntry old, QueryDraft draft) {
+        if (!draft.options().discardsState()
+                && !CutTimes.haveEqualDelays(old.query().plan(), draft.plan())) {
+            throw refuseChange("join delay", formatDelays(old.query().plan()), formatDelays(draft.plan()));
+        }
+    }
+
     private static String formatStreams(LogicalPlan plan) {
         return DataflowInput.listInputs(plan).stream().map(DataflowInput::table).collect(Collectors.joining(" and "));
     }
 
+    private static String formatDelays(LogicalPlan plan) {
+        List<Duration> delays = ResultTiming.listDelayNanos(plan.root()).stream()
+                .map(Duration::ofNanos)
+                .toList();
+        return delays.size() > 1
+                ? delays.toString()
+                : Duration.ofNanos(plan.root().getDelayNanos()).toString();
+    }
+
     private static void checkUnchanged(String property, Object oldValue, @Nullable Object newValue) {
         if (newValue != null && !newValue.equals(oldValue)) {
-            throw new QueryException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "a replacement cannot change the %s of a query from %s to %s; drop the query and create it again"
-                            .formatted(property, oldValue, newValue));
+            throw refuseChange(property, oldValue, newValue);
         }
+    }
+
+    private static QueryException refuseChange(String property, Object oldValue, Object newValue) {
+        return new QueryException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a replacement cannot change the %s of a query from %s to %s; drop the query and create it again"
+                        .formatted(property, oldValue, newValue));
     }
 }

@@ -4,14 +4,11 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -40,6 +37,8 @@ import java.util.stream.Stream;
  *   <li>the rows up to the next window boundary, if it has no frames, joins no streams, and the last writer is running;
  *   <li>a replay of the source, during which a running writer keeps the output.
  * </ol>
+ *
+ * <p>If it cannot take the output where a suspension has left that, a {@link DeferredSwitch} adds it.
  */
 final class QuerySuccession {
     private final ChangeContext context;
@@ -49,6 +48,7 @@ final class QuerySuccession {
     private final QueryEntry writer;
     private final DataflowEntry dataflow;
     private final RetainedHistory history;
+    private final StoppedWriters stoppedWriters;
     private final UnaryOperator<QueryEntry> ending;
 
     /** {@code remedy} tells the user how to continue if retention has removed records that the state needs. */
@@ -71,6 +71,7 @@ final class QuerySuccession {
         writer = lineage.getLastWriter();
         dataflow = CatalogLookup.getDataflow(context.catalog(), writer);
         history = new RetainedHistory(context, lineage.getOrigin(), remedy);
+        stoppedWriters = new StoppedWriters(context, lineage);
         Dataflows.checkHealthy(dataflow);
     }
 
@@ -78,16 +79,25 @@ final class QuerySuccession {
         if (repeatsFailedReplacement()) {
             return replaySource(current.query().startNanos());
         }
-        Strategy strategy = draft.changesPartitioningOption(writer)
-                ? draft.partitioning().strategy()
-                : writer.query().strategy();
-        Optional<Partitioning> reusable = StateReuse.findPartitioning(writer.query(), draft.plan(), strategy);
+        if (writer.hasRecordedEnd() && !hasPartialOutput()) {
+            QueryEntry suspended = lineage.findPredecessor(draft.plan());
+            long switchNanos = findResumptionNanos();
+            if (switchNanos > suspended.getOutputEndNanos()) {
+                long startNanos = CutTimes.findReplayStart(draft.plan(), findOriginNanos(), switchNanos);
+                return new DeferredSwitch(context, suspended, createVersion(draft, switchNanos, List.of()), startNanos)
+                        .recordVersions(stoppedWriters, history);
+            }
+        }
+        if (hasPendingReset()) {
+            return replaySource(findOriginNanos());
+        }
+        Optional<Partitioning> reusable = findReusablePartitioning(writer);
         if (reusable.isEmpty()) {
             return writer.hasRecordedEnd()
                             || !draft.plan().getTimeRequirements().dependsOnlyOnWindows()
                             || !draft.plan().listNodes(StreamJoinNode.class).isEmpty()
                     ? rebuildState()
-                    : switchAtBoundary();
+                    : switchAtBoundary(UnaryOperator.identity());
         }
         QueryDraft successor = draft.withPartitioning(reusable.get());
         return tryTakeOver(
@@ -101,17 +111,36 @@ final class QuerySuccession {
     /** Begins with empty frames, and after a gap if the output is suspended. */
     CompletableFuture<Catalog> continueWithoutState(Function<StreamEntry, StreamTail> tails) {
         if (!writer.hasRecordedEnd()) {
-            return switchAtBoundary();
+            return switchAtBoundary(QueryVersion::withReset);
         }
-        checkWritersFinished();
-        return placeVersion(findResumptionNanos()).startAtLatest(tails, CompletableFuture.allOf());
+        stoppedWriters.checkOutputCommitted();
+        return placeVersion(createVersion(draft, writer.getOutputEndNanos(), List.of())
+                        .withReset())
+                .startAtLatest(tails, CompletableFuture.allOf());
+    }
+
+    private Optional<Partitioning> findReusablePartitioning(QueryEntry old) {
+        Strategy strategy = draft.changesPartitioningOption(old)
+                ? draft.partitioning().strategy()
+                : old.query().strategy();
+        return StateReuse.findPartitioning(old.query(), draft.plan(), strategy);
+    }
+
+    /** Returns true if the query was suspended before a replacement with empty state took the output. */
+    private boolean hasPendingReset() {
+        return current.getResetNanos() > writer.getResetNanos();
+    }
+
+    /** Returns true if a failure has left results after the writer's end in some partitions. */
+    private boolean hasPartialOutput() {
+        return writer.endNanos() < context.catalog().findEarliestEndNanos(writer.topic());
     }
 
     /** Returns true if the current version had written results from a state of its own when the query failed. */
     private boolean repeatsFailedReplacement() {
         return !current.hasOutput()
                 && current.query().startNanos() != writer.query().startNanos()
-                && writer.endNanos() < context.catalog().findEarliestEndNanos(writer.topic());
+                && hasPartialOutput();
     }
 
     /** A writer that has just resumed keeps the output until it has completed what its failure left. */
@@ -121,12 +150,12 @@ final class QuerySuccession {
         return context.recordAtCut(dataflow.id(), (_, cutNanos) -> update.apply(Math.max(cutNanos, earliestNanos)));
     }
 
-    private CompletableFuture<Catalog> switchAtBoundary() {
+    private CompletableFuture<Catalog> switchAtBoundary(UnaryOperator<QueryVersion> adjustment) {
         return recordAtCut(cutNanos -> {
             CutTimes.Replacement times = CutTimes.planReplacement(writer, draft.plan(), cutNanos);
             QueryVersion version = createVersion(
                     draft, times.switchNanos(), List.of(CutTimes.endForSwitch(writer, times.switchNanos(), cutNanos)));
-            return QueryVersion.listChanges(List.of(version), context, dataflow, times.startNanos());
+            return QueryVersion.listChanges(List.of(adjustment.apply(version)), context, dataflow, times.startNanos());
         });
     }
 
@@ -154,7 +183,11 @@ final class QuerySuccession {
                 ? writer.transfer().source()
                 : null;
         QueryVersion version = createVersion(successor, switchNanos, List.of(writerChange));
-        QueryEntry entry = createEntry(version, dataflow);
+        QueryEntry entry = version.toEntry(
+                context.catalog().nextId(),
+                dataflow,
+                writer.query().startNanos(),
+                context.catalog().listStartPoints(writer));
         List<CatalogChange> changes = new ArrayList<>(version.predecessorChanges());
         changes.add(entry.withState(
                 entry.query().withOperatorsOf(writer.query()), entry.transfer().withEntry(entryNanos, source)));
@@ -162,8 +195,12 @@ final class QuerySuccession {
     }
 
     private CompletableFuture<Catalog> loadSavedState(QueryDraft successor) {
-        checkWritersFinished();
-        return PositionLog.readSavedState(context.log(), context.namespace(), writer)
+        if (context.control().isDryRun() && !stoppedWriters.expectsSavedState(writer)) {
+            // A takeover at the writer's end has the effect that loading its state will have.
+            return context.recordChanges(listTakeOver(successor, writer.endNanos()));
+        }
+        return stoppedWriters
+                .readSavedState(writer)
                 .thenCompose(saved -> history.findPointsAfter(saved)
                         .thenCompose(points -> context.recordAtCut(
                                 new ClusterControl.Hold.Nothing(),
@@ -180,20 +217,21 @@ final class QuerySuccession {
 
     private List<CatalogChange> listLoad(QueryDraft successor, SavedState saved, DataflowEntry catchUp) {
         QueryVersion version = createVersion(successor, findResumptionNanos(), List.of());
-        QueryEntry entry = createEntry(version, catchUp);
         List<CatalogChange> changes = new ArrayList<>(version.predecessorChanges());
         changes.add(catchUp);
-        changes.add(entry.withState(
-                entry.query().withColumnNamesOf(writer.query()),
-                entry.transfer().withEntry(writer.endNanos(), saved)));
+        changes.add(version.toRestoredEntry(context.catalog().nextId(), catchUp, context.catalog(), writer, saved));
         return changes;
+    }
+
+    /** Returns the time from which the new version counts rows. */
+    private long findOriginNanos() {
+        QueryEntry origin = draft.plan().equals(writer.query().plan()) ? writer : lineage.getOrigin();
+        return Math.max(origin.query().startNanos(), current.getResetNanos());
     }
 
     /** A writer that has seen no row yet has no state to rebuild. */
     private CompletableFuture<Catalog> rebuildState() {
-        long originNanos = (draft.plan().equals(writer.query().plan()) ? writer : lineage.getOrigin())
-                .query()
-                .startNanos();
+        long originNanos = findOriginNanos();
         return writer.getEntryNanos() == originNanos && writer.transfer().source() == null
                 ? tryTakeOver(draft, originNanos, () -> replaySource(originNanos))
                 : replaySource(originNanos);
@@ -202,19 +240,20 @@ final class QuerySuccession {
     private CompletableFuture<Catalog> replaySource(long originNanos) {
         long earliestSwitchNanos;
         if (writer.hasRecordedEnd()) {
-            checkWritersFinished();
+            stoppedWriters.checkOutputCommitted();
             earliestSwitchNanos = findResumptionNanos();
         } else {
-            earliestSwitchNanos = CutTimes.findSwitchNanos(writer, draft.plan(), findCheckpointNanos(writer));
+            earliestSwitchNanos =
+                    CutTimes.findSwitchNanos(writer, draft.plan(), stoppedWriters.findCheckpointNanos(writer));
         }
         long startNanos = CutTimes.findReplayStart(draft.plan(), originNanos, earliestSwitchNanos);
-        QueryPlacement placement = placeVersion(writer.hasRecordedEnd() ? earliestSwitchNanos : QueryEntry.NO_OUTPUT);
+        QueryPlacement placement = placeVersion(
+                createVersion(draft, writer.hasRecordedEnd() ? earliestSwitchNanos : QueryEntry.NO_OUTPUT, List.of()));
         return history.findPointsAt(startNanos).thenCompose(points -> placement.startAtPoints(startNanos, points));
     }
 
-    private QueryPlacement placeVersion(long outputStartNanos) {
-        return new QueryPlacement(
-                context, dataflow.getGroup(), List.of(createVersion(draft, outputStartNanos, List.of())));
+    private QueryPlacement placeVersion(QueryVersion version) {
+        return new QueryPlacement(context, dataflow.getGroup(), List.of(version));
     }
 
     /**
@@ -234,38 +273,25 @@ final class QuerySuccession {
                 .withEnding(ending);
     }
 
-    /** Returns an entry that has seen the same rows as the writer. */
-    private QueryEntry createEntry(QueryVersion version, DataflowEntry target) {
-        return version.toEntry(
-                context.catalog().nextId(),
-                target,
-                writer.query().startNanos(),
-                context.catalog().listStartPoints(writer));
-    }
-
     /** Returns false if a version that enters the plan at {@code timeNanos} would owe earlier results. */
     private boolean canEnterAt(long timeNanos) {
         return !writer.hasRecordedEnd() || timeNanos <= findResumptionNanos();
     }
 
     private long findResumptionNanos() {
-        return CutTimes.findResumptionNanos(lineage.mergeLastWriters(), draft.plan());
-    }
-
-    private long findCheckpointNanos(QueryEntry entry) {
-        return context.control()
-                .getStatus()
-                .findLatestCheckpoint(CatalogLookup.getDataflow(context.catalog(), entry))
-                .timeNanos();
-    }
-
-    /** The next version may run in another dataflow, whose writers could otherwise overtake these. */
-    private void checkWritersFinished() {
-        if (!lineage.listWriters().stream().allMatch(entry -> entry.isFinishedAt(findCheckpointNanos(entry)))) {
-            throw new QueryException(
-                    SqlState.OBJECT_IN_USE,
-                    "query \"%s\" is still storing its results and state from before its suspension; check SHOW WORKERS and try again"
-                            .formatted(draft.name()));
+        if (hasPartialOutput()) {
+            // The version repeats what had the output from here before the failure.
+            return writer.getOutputEndNanos();
         }
+        QueryEntry suspended = lineage.findPredecessor(draft.plan());
+        if (hasPendingReset()) {
+            long plannedNanos = CutTimes.planReplacement(suspended, draft.plan(), current.getResetNanos())
+                    .switchNanos();
+            return CutTimes.findSwitchNanos(suspended, draft.plan(), Math.max(plannedNanos, suspended.endNanos()));
+        }
+        return CutTimes.findResumptionNanos(
+                lineage.mergeLastWriters(suspended),
+                draft.plan(),
+                findReusablePartitioning(suspended).isPresent());
     }
 }

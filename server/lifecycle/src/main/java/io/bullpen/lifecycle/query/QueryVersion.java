@@ -1,10 +1,12 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StateTransfer;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -13,10 +15,12 @@ import io.bullpen.sql.QueryOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link QueryEntry} before it has a dataflow and a start time.
@@ -24,6 +28,7 @@ import java.util.function.UnaryOperator;
  * @param predecessorEndNanos the event time below which earlier versions write {@code topic}
  * @param predecessorChanges the changes that end the previous version
  * @param ending gives the entry its end, if that is known in advance
+ * @param resetNanos the {@link StateTransfer#resetNanos} that it inherits, or null if it discards the state itself
  */
 record QueryVersion(
         QueryDraft draft,
@@ -33,7 +38,8 @@ record QueryVersion(
         QueryLimits limits,
         long predecessorEndNanos,
         List<CatalogChange> predecessorChanges,
-        UnaryOperator<QueryEntry> ending) {
+        UnaryOperator<QueryEntry> ending,
+        @Nullable Long resetNanos) {
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
         SortedMap<String, String> options = new TreeMap<>(draft.options().written());
@@ -46,7 +52,8 @@ record QueryVersion(
                 draft.options().limits(),
                 Long.MIN_VALUE,
                 List.of(),
-                UnaryOperator.identity());
+                UnaryOperator.identity(),
+                Long.MIN_VALUE);
     }
 
     /** Succeeds {@code old}, with the output from {@code endNanos}. Options that {@code draft} omits are inherited. */
@@ -64,12 +71,19 @@ record QueryVersion(
                 draft.options().overrideLimits(old.limits()),
                 endNanos,
                 endings,
-                UnaryOperator.identity());
+                UnaryOperator.identity(),
+                old.getResetNanos());
     }
 
     QueryVersion withEnding(UnaryOperator<QueryEntry> newEnding) {
         return new QueryVersion(
-                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, newEnding);
+                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, newEnding, resetNanos);
+    }
+
+    /** Returns this version as one before whose start no later version counts a row. */
+    QueryVersion withReset() {
+        return new QueryVersion(
+                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, ending, null);
     }
 
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
@@ -110,8 +124,16 @@ record QueryVersion(
                 Math.max(startNanos, predecessorEndNanos),
                 startPoints,
                 null,
-                StateTransfer.NONE,
+                StateTransfer.NONE.withReset(Objects.requireNonNullElse(resetNanos, startNanos)),
                 /* insufficientThreadCount= */ 0));
+    }
+
+    /** Returns an entry that has seen the same rows as {@code writer}, and loads {@code saved} at the end of that. */
+    QueryEntry toRestoredEntry(int id, DataflowEntry dataflow, Catalog catalog, QueryEntry writer, SavedState saved) {
+        QueryEntry entry = toEntry(id, dataflow, writer.query().startNanos(), catalog.listStartPoints(writer));
+        return entry.withState(
+                entry.query().withColumnNamesOf(writer.query()),
+                entry.transfer().withEntry(writer.endNanos(), saved));
     }
 
     private static List<SourcePoint> listStartPoints(ChangeContext context, DataflowEntry dataflow, long startNanos) {

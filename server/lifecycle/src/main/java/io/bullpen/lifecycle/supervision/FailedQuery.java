@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A query that has stopped a generation. No step can run with it, so it is suspended at the checkpoint from which the next
@@ -39,13 +40,16 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
     /** Returns nothing if the query is in no plan of the dataflow. {@code savableIds} have a topic for their state. */
     List<CatalogChange> listChanges(Catalog catalog, Set<Integer> savableIds) {
         List<QueryEntry> unfinished = listUnfinishedVersions(catalog);
+        List<CatalogChange> changes = new ArrayList<>();
+        streamPlannedVersions(catalog)
+                .filter(entry -> savesUnusedState(catalog, entry))
+                .forEach(entry -> changes.add(entry.withStateSavedAtEnd(false)));
         if (unfinished.isEmpty()) {
-            return List.of();
+            return changes;
         }
         QueryEntry first =
                 unfinished.stream().filter(QueryEntry::hasOutput).findFirst().orElse(unfinished.getFirst());
         boolean savesState = findSavedId(catalog).filter(savableIds::contains).isPresent();
-        List<CatalogChange> changes = new ArrayList<>();
         for (QueryEntry entry : QueryLineage.of(catalog, first).versions()) {
             if (unfinished.contains(entry)) {
                 QueryEntry ended = entry.withEnd(findCutNanos(catalog, entry), entry.isCurrent() ? reason : null)
@@ -62,9 +66,20 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
     }
 
     private List<QueryEntry> listUnfinishedVersions(Catalog catalog) {
-        return catalog.listQueries(dataflowId).stream()
-                .filter(entry -> entry.topic().equals(topic) && !entry.isFinishedAt(findCutNanos(catalog, entry)))
+        return streamPlannedVersions(catalog)
+                .filter(entry -> !savesUnusedState(catalog, entry))
                 .toList();
+    }
+
+    private Stream<QueryEntry> streamPlannedVersions(Catalog catalog) {
+        return catalog.listQueries(dataflowId).stream()
+                .filter(entry -> entry.topic().equals(topic) && !entry.isFinishedAt(findCutNanos(catalog, entry)));
+    }
+
+    /** On an idle stream, a successor with other state can take the output before the suspended version has saved its own. */
+    private boolean savesUnusedState(Catalog catalog, QueryEntry entry) {
+        return entry.isSavedAt(findCutNanos(catalog, entry))
+                && !QueryLineage.of(catalog, entry).getLastWriter().equals(entry);
     }
 
     /** The source of a merge has committed its output up to the merge. */
