@@ -11,3 +11,5 @@ listed the running queries, and a query that is suspended at this time is not on
 
 `PlanVersion` now also lists the queries whose state is saved at that time. It then covers the same queries as
 `GraphSwitcher.listQueriesWithState`. State that 0.2.0 has lost in this way stays lost. There is no cost.
+
+The script passes after the fix.

@@ -18,3 +18,5 @@ A change that was rightly deferred keeps its time until the next change.
 the exact times under the new rule.
 
 Cost: a change directly after the drop of a dataflow's last joining query waits for one checkpoint.
+
+The script passes after the fix.

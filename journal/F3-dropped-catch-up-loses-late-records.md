@@ -26,3 +26,5 @@ catch-up. Handing over to primaries alone would return the offsets to the slow o
 joins. It takes the offsets that a query has read from its results, not from the catalog. `-Dbullpen.ownership.seeds=N` runs more seeds.
 
 Cost: when one query overtakes another of its group by 3 s, a pass reads the owner's remaining offsets once more.
+
+The script passes after the fix.

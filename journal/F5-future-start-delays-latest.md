@@ -30,3 +30,5 @@ Each was read against several inputs, future starts, dropped tables and idle str
 | `QueryRemoval.endQuery` | a drop | F59. A version that has not started is removed. |
 | `ReferenceChanges.applyAtCut` | a reference change | F21 |
 | `SideOutputOwnership.planPass` | a pass's points | F3 |
+
+The script passes after the fix.

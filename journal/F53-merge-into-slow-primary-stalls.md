@@ -13,3 +13,5 @@ A dataflow that only rebuilds a replacement is exempt. It has no output to stall
 The primary's other cuts then still wait for that merge.
 
 Cost: the topic is read twice for as long as the primary is behind. F3's fix gives the live query its side outputs meanwhile.
+
+The script passes after the fix.

@@ -11,3 +11,5 @@ completes after a leader's failure or a merge. `QueryCollector` also ends such a
 (`endsAStoredVersionThatHasNeitherAnEndNorASuccessor`). `DROP TABLE` removes dataflows in the same way, but they have no queries.
 
 Cost: one hold more for a purge of a dataflow's last query.
+
+The script passes after the fix.

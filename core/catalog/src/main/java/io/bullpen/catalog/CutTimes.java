@@ -8,6 +8,8 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.plan.logical.ResultTiming.DelayedWindow;
+import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.WindowStarts;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -42,6 +44,10 @@ public final class CutTimes {
         long earliestStartNanos = Math.max(earliestCutNanos, old.getEntryNanos());
         if (earliestStartNanos == Long.MIN_VALUE) {
             return new Replacement(earliestStartNanos, findSwitchNanos(old, newPlan, earliestStartNanos));
+        }
+        if (!newWindows.isEmpty()
+                && newPlan.listNodes(StreamJoinNode.class).stream().anyMatch(CutTimes::pairsRowsOfDifferentTimes)) {
+            leadNanos = Math.max(leadNanos, WindowStarts.boundLeadNanos(newPlan.root()));
         }
         long switchNanos = findWindowBoundary(old, newPlan, earliestStartNanos + leadNanos);
         return new Replacement(switchNanos - leadNanos, switchNanos);
@@ -162,6 +168,10 @@ public final class CutTimes {
 
     private static List<Window> listWindows(LogicalPlan plan) {
         return plan.getTimeRequirements().windows();
+    }
+
+    private static boolean pairsRowsOfDifferentTimes(StreamJoinNode join) {
+        return !join.outer() && !join.range().asOf() && join.range().getRetentionNanos() > 0;
     }
 
     private static long sumSizes(List<Window> windows) {

@@ -26,6 +26,7 @@ import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.logical.WindowStarts;
 import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -288,7 +289,7 @@ public final class QueryNormalizer {
             addComparison(
                     ScalarFunction.GREATER_OR_EQUAL,
                     windowStart,
-                    Literal.of(query.startNanos() + node.getDelayNanos(), PhysicalOperator.TIME.type()));
+                    Literal.of(WindowStarts.findMinStartNanos(node, query.startNanos()), PhysicalOperator.TIME.type()));
         }
     }
 

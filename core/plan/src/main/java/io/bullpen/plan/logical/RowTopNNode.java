@@ -15,6 +15,7 @@ import java.util.List;
  * {@link RankFunction#ranksLatestFirst}.
  *
  * @param columns the input columns that later nodes may read
+ * @param awaitsInput see {@link WindowAggregateNode#awaitsInput}
  */
 @Stored("RowTopN")
 public record RowTopNNode(
@@ -27,17 +28,56 @@ public record RowTopNNode(
         @Stored("windowStart") ColumnReference windowStart,
         @Stored("windowEnd") ColumnReference windowEnd,
         @Stored("rank") ColumnReference rank,
-        @Stored("function") RankFunction function)
+        @Stored("function") RankFunction function,
+
+        @Stored(value = "awaitsInput", defaultJson = "false")
+        boolean awaitsInput)
         implements LogicalNode, UnaryNode, TopNNode {
+    public RowTopNNode(
+            LogicalNode input,
+            Window window,
+            List<Expression> keys,
+            List<SortKey> order,
+            int limit,
+            List<ColumnReference> columns,
+            ColumnReference windowStart,
+            ColumnReference windowEnd,
+            ColumnReference rank,
+            RankFunction function) {
+        this(
+                input,
+                window,
+                keys,
+                order,
+                limit,
+                columns,
+                windowStart,
+                windowEnd,
+                rank,
+                function,
+                WindowStarts.delaysRows(input));
+    }
+
     @Override
     public LogicalNode withInputs(List<LogicalNode> inputs) {
         return new RowTopNNode(
-                inputs.getFirst(), window, keys, order, limit, columns, windowStart, windowEnd, rank, function);
+                inputs.getFirst(),
+                window,
+                keys,
+                order,
+                limit,
+                columns,
+                windowStart,
+                windowEnd,
+                rank,
+                function,
+                awaitsInput);
     }
 
     @Override
     public LogicalNode withLimit(int newLimit) {
-        return new RowTopNNode(input, window, keys, order, newLimit, columns, windowStart, windowEnd, rank, function);
+        return new RowTopNNode(
+                input, window, keys, order, newLimit, columns, windowStart, windowEnd, rank, function, awaitsInput);
     }
 
     @Override

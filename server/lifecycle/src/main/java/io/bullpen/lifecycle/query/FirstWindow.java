@@ -3,6 +3,8 @@ package io.bullpen.lifecycle.query;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.WindowStarts;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
@@ -23,8 +25,9 @@ public record FirstWindow(long endNanos, long omittedStartNanos) {
         if (startNanos == Long.MIN_VALUE) {
             return Optional.empty();
         }
-        return query.plan().getTimeRequirements().windows().stream()
-                .map(window -> of(window, startNanos))
+        return query.plan().listNodes().stream()
+                .flatMap(node ->
+                        node.getTimeRequirements().windows().stream().map(window -> of(node, window, startNanos)))
                 .filter(first ->
                         first.omittedStartNanos() < startNanos && first.endNanos() - startNanos > MIN_DELAY_NANOS)
                 .max(Comparator.comparingLong(FirstWindow::endNanos));
@@ -33,6 +36,13 @@ public record FirstWindow(long endNanos, long omittedStartNanos) {
     public String explainDelay() {
         return "emits nothing before %s, because it omits windows that began before its start; to include them, create it with 'start' = '%s'"
                 .formatted(ValueText.formatTimestamp(endNanos), ValueText.formatTimestamp(omittedStartNanos));
+    }
+
+    private static FirstWindow of(LogicalNode node, Window window, long startNanos) {
+        long minStartNanos = WindowStarts.findMinStartNanos(node, startNanos);
+        long leadNanos = minStartNanos == startNanos ? 0 : WindowStarts.boundLeadNanos(node);
+        return new FirstWindow(
+                of(window, minStartNanos).endNanos(), of(window, startNanos).omittedStartNanos() - leadNanos);
     }
 
     private static FirstWindow of(Window window, long startNanos) {

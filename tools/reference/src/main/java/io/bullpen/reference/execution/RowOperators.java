@@ -76,13 +76,16 @@ final class RowOperators {
                 new GroupAggregation(
                         aggregate,
                         createInterpreter(aggregate.input()),
-                        startNanos + node.getDelayNanos(),
+                        MissingRows.findMinWindowStart(aggregate.input(), aggregate.awaitsInput(), startNanos),
                         parallelism);
             case SessionAggregateNode sessions ->
                 new SessionAggregation(sessions, createInterpreter(sessions.input()), parallelism);
             case GapFillNode fill -> new GapFilling(fill, createInterpreter(fill.input()));
             case RowTopNNode topN ->
-                new RowRanking(topN, createInterpreter(topN.input()), startNanos + node.getDelayNanos());
+                new RowRanking(
+                        topN,
+                        createInterpreter(topN.input()),
+                        MissingRows.findMinWindowStart(topN.input(), topN.awaitsInput(), startNanos));
             case WindowTopNNode topN -> new GroupRanking(topN, createInterpreter(topN.input()));
         };
     }
