@@ -1,5 +1,7 @@
 package io.bullpen.console;
 
+import io.javalin.http.TooManyRequestsResponse;
+import java.util.function.BooleanSupplier;
 import io.bullpen.security.Authenticator;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Refuses requests from other origins and from unknown users. It runs before every handler. */
 final class RequestGuard {
     private static final String USER_ATTRIBUTE = "bullpen.user";
+    private static final String PASSWORD_WATCH_ATTRIBUTE = "bullpen.passwordWatch";
     private static final String DEFAULT_USER = "bullpen";
     private static final Set<String> LOOPBACK_NAMES = Set.of("localhost", "127.0.0.1", "[::1]");
     private static final Set<String> PUBLIC_PATHS = Set.of(HealthReport.PATH, ConsoleServer.READY_PATH);
@@ -42,7 +45,7 @@ final class RequestGuard {
         return Objects.requireNonNullElse(context.attribute(USER_ATTRIBUTE), DEFAULT_USER);
     }
 
-    void checkRequest(Context context) {
+    void checkRequest(Context context) throws InterruptedException {
         RESPONSE_HEADERS.forEach(context::header);
         checkOrigin(context);
         if (authenticator == null) {
@@ -67,13 +70,36 @@ final class RequestGuard {
         }
     }
 
-    private static void authenticateUser(Context context, Authenticator authenticator) {
+    private static void authenticateUser(Context context, Authenticator authenticator) throws InterruptedException {
         BasicAuthCredentials credentials = parseCredentials(context);
-        if (credentials == null || !authenticator.checkPassword(credentials.getUsername(), credentials.getPassword())) {
-            context.header(Header.WWW_AUTHENTICATE, "Basic realm=\"Bullpen\", charset=\"UTF-8\"");
-            throw new UnauthorizedResponse("the user name or password is missing or wrong; use those of a SQL user");
+        if (credentials == null) {
+            throw createLoginError(context);
         }
-        context.attribute(USER_ATTRIBUTE, credentials.getUsername());
+        String user = credentials.getUsername();
+        BooleanSupplier isPasswordUnchanged = authenticator.watchPassword(user);
+        boolean proved = authenticator.checkPassword(user, credentials.getPassword());
+        if (!authenticator.admitLogin(user, context.req().getRemoteAddr(), proved)) {
+            throw new TooManyRequestsResponse(Authenticator.THROTTLED_MESSAGE);
+        }
+        if (!proved) {
+            throw createLoginError(context);
+        }
+        context.attribute(USER_ATTRIBUTE, user);
+        context.attribute(PASSWORD_WATCH_ATTRIBUTE, isPasswordUnchanged);
+        checkPasswordUnchanged(context);
+    }
+
+    /** Throws if the user was dropped or has a new password since the check of the request's password began. */
+    static void checkPasswordUnchanged(Context context) {
+        BooleanSupplier isPasswordUnchanged = context.attribute(PASSWORD_WATCH_ATTRIBUTE);
+        if (isPasswordUnchanged != null && !isPasswordUnchanged.getAsBoolean()) {
+            throw createLoginError(context);
+        }
+    }
+
+    private static UnauthorizedResponse createLoginError(Context context) {
+        context.header(Header.WWW_AUTHENTICATE, "Basic realm=\"Bullpen\", charset=\"UTF-8\"");
+        return new UnauthorizedResponse("the user name or password is missing or wrong; use those of a SQL user");
     }
 
     private static @Nullable BasicAuthCredentials parseCredentials(Context context) {

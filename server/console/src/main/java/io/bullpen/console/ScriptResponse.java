@@ -47,11 +47,14 @@ final class ScriptResponse implements AutoCloseable {
         cancellation.close(new QueryException(SqlState.QUERY_CANCELED, "the statement was canceled"));
     }
 
-    void cancelIfUnauthorized() {
+    /** Returns true if the session is no longer authorized. Any thread may call it. */
+    boolean cancelIfUnauthorized() {
         try {
             session.checkAuthorization();
+            return false;
         } catch (QueryException failure) {
             cancellation.close(failure);
+            return true;
         }
     }
 

@@ -1,5 +1,10 @@
 package io.bullpen.console;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.session.SqlService;
 import io.javalin.http.Context;
@@ -13,6 +18,8 @@ final class SqlEndpoint {
     /** Each script occupies a server thread, and health checks must still find one. */
     private static final int MAX_SCRIPT_COUNT = 64;
 
+    private static final long AUTHORIZATION_INTERVAL_MILLIS = 250;
+    private static final long UNAUTHORIZED_IDLE_TIMEOUT_MILLIS = 750;
     private static final Duration KEEPALIVE_INTERVAL = Duration.ofMillis(500);
 
     private final SqlService service;
@@ -26,7 +33,27 @@ final class SqlEndpoint {
         // The session is opened first, because the client can delay the body until its password has changed.
         try (ScriptResponse response = new ScriptResponse(
                 service, RequestGuard.getUser(context), context.res().getOutputStream())) {
-            streamResponse(context, context.body(), response);
+            // The session has adopted the current password, which must be the one that the client has proved.
+            RequestGuard.checkPasswordUnchanged(context);
+            EndPoint socket = ServletContextRequest.getServletContextRequest(context.req())
+                    .getConnectionMetaData()
+                    .getConnection()
+                    .getEndPoint();
+            // This thread blocks while the client does not read, so another one must check.
+            Future<?> authorizationCheck = ForkJoinPool.commonPool()
+                    .scheduleWithFixedDelay(
+                            () -> endIfUnauthorized(response, socket), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            try {
+                streamResponse(context, context.body(), response);
+            } finally {
+                authorizationCheck.cancel(false);
+            }
+        }
+    }
+
+    private static void endIfUnauthorized(ScriptResponse response, EndPoint socket) {
+        if (response.cancelIfUnauthorized()) {
+            socket.setIdleTimeout(UNAUTHORIZED_IDLE_TIMEOUT_MILLIS);
         }
     }
 
@@ -41,7 +68,6 @@ final class SqlEndpoint {
         try {
             // Only a write detects that the client of an idle subscription has disconnected.
             while (response.isConnected() && !script.join(KEEPALIVE_INTERVAL)) {
-                response.cancelIfUnauthorized();
                 response.writeLine(ByteSlice.EMPTY);
             }
         } finally {

@@ -1,5 +1,8 @@
 package io.bullpen.console;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
@@ -52,6 +55,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ConsoleServerTest {
     private static final String HOST = "localhost";
+
+    static {
+        System.setProperty("org.slf4j.simpleLogger.log.io.bullpen.security", "warn");
+    }
 
     private final FixedCluster cluster = new FixedCluster();
 
@@ -179,6 +186,63 @@ class ConsoleServerTest {
         assertThat(service.closed).succeedsWithin(Duration.ofMinutes(1));
     }
 
+    @Test
+    void refusesScriptIfPasswordChangesDuringLogin(@TempDir Path directory) throws Exception {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
+        AtomicReference<String> verifier = new AtomicReference<>(ScramVerifier.fromPassword("old").formatText());
+        SqlService engine = createEngine();
+        SqlService service = (SqlService) Proxy.newProxyInstance(
+                SqlService.class.getClassLoader(), new Class<?>[] {SqlService.class}, (_, method, arguments) -> {
+                    verifier.set(ScramVerifier.fromPassword("new").formatText());
+                    return method.invoke(engine, arguments);
+                });
+        startServer(service, new Authenticator(credentials, _ -> Optional.of(verifier.get())));
+        client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
+
+        assertThat(sendAuthenticatedRequest(createScriptRequest("SELECT 1"), "analyst:old").statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void logsAndDelaysFailedLogins(@TempDir Path directory) throws Exception {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
+        startServer(createEngine(), new Authenticator(credentials, _ -> Optional.empty()));
+        client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
+        PrintStream standardError = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        long startNanos = System.nanoTime();
+
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try {
+            for (int attempt = 0; attempt < 14; attempt++) {
+                assertThat(sendAuthenticatedRequest(createRequest("/"), "bullpen:guess").statusCode()).isEqualTo(401);
+            }
+        } finally {
+            System.setErr(standardError);
+        }
+
+        assertThat(log.toString(StandardCharsets.UTF_8))
+                .contains("Password authentication failed for user \"bullpen\" at ")
+                .doesNotContain("guess");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void endsScriptOfDroppedUserWhoseClientDoesNotRead() throws Exception {
+        BlockingService service = new BlockingService();
+        service.notice = "x".repeat(24 << 20);
+        startServer(service, null);
+        try (Socket socket = new Socket(HOST, server.getPort())) {
+            socket.getOutputStream()
+                    .write("POST /api/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            socket.getInputStream().skipNBytes(1_000);
+
+            service.userDropped = true;
+
+            // The server's own idle timeout is 30 s.
+            assertThat(service.closed).succeedsWithin(Duration.ofSeconds(20));
+        }
+    }
+
     /** Returns the status line. The JDK's client cannot set the Host header. */
     private static String requestHealth(Socket socket, String hostHeader) throws IOException {
         String request = "GET /health HTTP/1.1\r\nHost: " + hostHeader + "\r\n\r\n";
@@ -220,9 +284,12 @@ class ConsoleServerTest {
     private static final class BlockingService implements SqlService, SqlSession {
         final CompletableFuture<Void> closed = new CompletableFuture<>();
         volatile boolean userDropped;
+        volatile String notice = "waiting";
+        private volatile Consumer<String> notices = _ -> {};
 
         @Override
         public SqlSession openSession(String user, Consumer<String> notices) {
+            this.notices = notices;
             return this;
         }
 
@@ -238,6 +305,7 @@ class ConsoleServerTest {
 
         @Override
         public List<Command> parseCommands(String sql) {
+            notices.accept(notice);
             return List.of(() -> Execution.withoutRows(() -> new Result.Rows(() -> {
                 new CountDownLatch(1).await();
                 return List.of();

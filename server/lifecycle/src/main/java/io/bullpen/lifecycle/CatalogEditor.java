@@ -111,11 +111,11 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> createTable(
             Statement.CreateTable statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> new TableChanges(context).createTable(statement));
+        return enqueueTableChange(user, notices, context -> new TableChanges(context).createTable(statement));
     }
 
     public CompletableFuture<Catalog> dropTable(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> {
+        return enqueueTableChange(user, notices, context -> {
             tailsByTable.remove(statement.name());
             return new TableChanges(context).dropTable(statement);
         });
@@ -175,35 +175,52 @@ public final class CatalogEditor {
         return enqueueStatement(user, notices, context -> new UserChanges(context, user).dropUser(statement));
     }
 
-    /** Performs the {@code PURGE} of {@code statement}, once its object has left the catalog. */
-    public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user) {
-        return enqueueStatement(user, _ -> {}, context -> OutputTopics.purgeTopics(context, statement));
+    /**
+     * Performs the {@code PURGE} of {@code statement}, once its object has left the catalog.
+     *
+     * @param isOwner true if the object was a query of {@code user}
+     */
+    public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user, boolean isOwner) {
+        return enqueueStatement(user, _ -> {}, context -> {
+            if (!isOwner) {
+                user.checkAdministrator(context.catalog(), "purge " + statement.kind().formatName(statement.name()));
+            }
+            return OutputTopics.purgeTopics(context, statement);
+        });
     }
 
     public CompletableFuture<Catalog> addColumn(
             Statement.AddColumn statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> ColumnChanges.addColumn(context, statement));
+        return enqueueTableChange(user, notices, context -> ColumnChanges.addColumn(context, statement));
     }
 
     public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement, SessionUser user) {
-        return enqueueStatement(user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
+        return enqueueTableChange(user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
     }
 
     public CompletableFuture<Catalog> advanceWatermark(
             Statement.AdvanceWatermark statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
+        return enqueueTableChange(user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }
 
     public CompletableFuture<Catalog> resumeAfterGap(
             Statement.ResumeAfterGap statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(
+        return enqueueTableChange(
                 user, notices, context -> new GapResumption(context, statement.table()).resumeQueries());
     }
 
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
     public CompletableFuture<RowEdit> editRows(
             String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> ReferenceChanges.editRows(context, table, editor));
+        return enqueueTableChange(user, notices, context -> ReferenceChanges.editRows(context, table, editor));
+    }
+
+    private <T> CompletableFuture<T> enqueueTableChange(
+            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        return enqueueStatement(user, notices, context -> {
+            user.checkTablePrivilege(context.catalog());
+            return statement.apply(context);
+        });
     }
 
     private <T> CompletableFuture<T> enqueueStatement(
@@ -219,6 +236,9 @@ public final class CatalogEditor {
     /** Each repetition follows a merge, a suspension or the start of a side-output pass, all of which are rare. */
     private <T> CompletableFuture<T> runStatement(
             SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
+        // The statements that were queued earlier may have dropped the user.
+        Catalog catalog = control.getCatalog();
+        user.checkAuthorization(catalog);
         return statement
                 .apply(new ChangeContext(
                         control,
@@ -226,7 +246,7 @@ public final class CatalogEditor {
                         namespace,
                         clock,
                         executor,
-                        control.getCatalog(),
+                        catalog,
                         notices,
                         user.name(),
                         exemptDependents,

@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import java.net.InetSocketAddress;
 import io.bullpen.data.QueryException;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The life cycle of one connection, on its own virtual thread. */
 final class ClientConnection implements Runnable {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 60;
+    private static final long FATAL_ERROR_TIMEOUT_SECONDS = 1;
     private static final long LEADER_CHECK_INTERVAL_MILLIS = 250;
     private static final long AUTHORIZATION_INTERVAL_MILLIS = 500;
 
@@ -44,11 +46,14 @@ final class ClientConnection implements Runnable {
 
     @Override
     public void run() {
-        Future<?> handshakeTimeout = scheduleHandshakeTimeout();
+        Future<?> handshakeTimeout = scheduleClose(HANDSHAKE_TIMEOUT_SECONDS);
         try {
             serveRequest(handshake.readRequest(), handshakeTimeout);
         } catch (QueryException e) {
             channel.write(BackendMessage.ofFatalError(e));
+            channel.flush();
+            // A client that does not read would otherwise keep the connection.
+            var _ = scheduleClose(FATAL_ERROR_TIMEOUT_SECONDS);
         } catch (ConnectionClosedException | InterruptedException _) {
             // No client remains to receive an error.
         } finally {
@@ -63,14 +68,14 @@ final class ClientConnection implements Runnable {
         return authenticator == null ? null : authenticator.getCredentials();
     }
 
-    private Future<?> scheduleHandshakeTimeout() {
+    private Future<?> scheduleClose(long delaySeconds) {
         Channel socket = channel.getSocket();
         return socket.eventLoop()
                 .schedule(
                         () -> {
                             var _ = socket.close();
                         },
-                        HANDSHAKE_TIMEOUT_SECONDS,
+                        delaySeconds,
                         TimeUnit.SECONDS);
     }
 
@@ -87,7 +92,7 @@ final class ClientConnection implements Runnable {
         Optional<String> leaderAddress = service.findForwardingAddress();
         if (leaderAddress.isPresent()) {
             LeaderProxy.forwardConnection(
-                    channel.getSocket(), request, leaderAddress.get(), leaderToken, getCredentials());
+                    channel.getSocket(), addClientAddress(request), leaderAddress.get(), leaderToken, getCredentials());
             forwarded = true;
             closeOnLeaderChange(leaderToken);
         } else if (request instanceof StartupRequest.Connect connect) {
@@ -96,6 +101,20 @@ final class ClientConnection implements Runnable {
             }
             serveSession(connect, handshakeTimeout);
         }
+    }
+
+    /** Without it, the leader would throttle all clients of a standby for the failed logins of one. */
+    private StartupRequest addClientAddress(StartupRequest request) {
+        return authenticator != null && request instanceof StartupRequest.Connect connect
+                ? connect.withClientAddress(getPeerAddress(), authenticator.getCredentials())
+                : request;
+    }
+
+    private String getPeerAddress() {
+        if (channel.getSocket().remoteAddress() instanceof InetSocketAddress peer) {
+            return peer.getAddress().getHostAddress();
+        }
+        throw new ConnectionClosedException();
     }
 
     /** A paused or unreachable leader closes no connection. No error is sent, because a message may be half copied. */
@@ -122,7 +141,8 @@ final class ClientConnection implements Runnable {
         });
         try (QueryProtocol protocol = new QueryProtocol(channel, session)) {
             if (authenticator != null) {
-                handshake.authenticateUser(request.getUser(), authenticator);
+                String clientAddress = request.findClientAddress(authenticator.getCredentials()).orElseGet(this::getPeerAddress);
+                handshake.authenticateUser(request.getUser(), clientAddress, authenticator);
                 decoder.allowLargeMessages();
             }
             handshakeTimeout.cancel(false);

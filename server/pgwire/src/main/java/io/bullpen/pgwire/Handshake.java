@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** The start of a connection: protocol version and authentication. */
 final class Handshake {
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(Handshake.class);
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
 
     private final MessageChannel channel;
@@ -42,7 +41,7 @@ final class Handshake {
     }
 
     /** Returns once the client has proved the password of {@code user}. */
-    void authenticateUser(String user, Authenticator authenticator) throws InterruptedException {
+    void authenticateUser(String user, String clientAddress, Authenticator authenticator) throws InterruptedException {
         FrontendMessage first = requestResponse(BackendMessage.ofAuthenticationSasl(ScramExchange.MECHANISM));
         byte[] firstBody = first.readString().equals(ScramExchange.MECHANISM) ? first.readValue() : null;
         if (firstBody == null) {
@@ -51,10 +50,10 @@ final class Handshake {
         ScramExchange exchange = authenticator.startExchange(user, FrontendMessage.decodeUtf8(firstBody));
         FrontendMessage last = requestResponse(BackendMessage.ofAuthenticationSaslContinue(exchange.formatChallenge()));
         Optional<String> signature = exchange.verifyResponse(FrontendMessage.decodeUtf8(last.getBody()));
+        if (!authenticator.admitLogin(user, clientAddress, signature.isPresent())) {
+            throw new QueryException(SqlState.CANNOT_CONNECT_NOW, Authenticator.THROTTLED_MESSAGE);
+        }
         if (signature.isEmpty()) {
-            LOGGER.warn(
-                    "Password authentication failed for a SQL client at {}",
-                    channel.getSocket().remoteAddress());
             throw new QueryException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(user));
         }

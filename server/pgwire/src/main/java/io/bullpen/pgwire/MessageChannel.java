@@ -86,12 +86,15 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
         sendOutput(ChannelFutureListener.CLOSE);
     }
 
-    /** Blocks until the unsent bytes are below Netty's write buffer limit. */
+    /** Blocks until the unsent bytes are below Netty's write buffer limit, or the session has failed. */
     synchronized void awaitCapacity() throws InterruptedException {
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
         while (!socket.isWritable()) {
+            if (inputFailure != null) {
+                throw inputFailure;
+            }
             if (!socket.isActive()) {
                 throw new ConnectionClosedException();
             }

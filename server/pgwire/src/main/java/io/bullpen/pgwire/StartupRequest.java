@@ -1,5 +1,7 @@
 package io.bullpen.pgwire;
 
+import io.bullpen.security.Credentials;
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Map;
@@ -31,11 +33,26 @@ sealed interface StartupRequest {
     /** A request for a session. The mark is an additional parameter, whose value is the leader's token. */
     record Connect(Map<String, String> parameters) implements StartupRequest {
         private static final String FORWARDED_PARAMETER = "bullpen.forwarded";
+        private static final String CLIENT_PARAMETER = "bullpen.client";
+        private static final String SIGNATURE_PARAMETER = "bullpen.client_signature";
+
+        Connect withClientAddress(String address, Credentials credentials) {
+            Map<String, String> extended = new TreeMap<>(parameters);
+            extended.put(CLIENT_PARAMETER, address);
+            extended.put(SIGNATURE_PARAMETER, credentials.signText(address));
+            return new Connect(extended);
+        }
+
+        /** Returns the address that a standby has added. A client cannot compute its signature. */
+        Optional<String> findClientAddress(Credentials credentials) {
+            return Optional.ofNullable(parameters.get(CLIENT_PARAMETER))
+                    .filter(address -> credentials.verifySignature(address, parameters.getOrDefault(SIGNATURE_PARAMETER, "")));
+        }
 
         /** Returns the parameters that are settings of the session. */
         Map<String, String> getSettings() {
             Map<String, String> settings = new TreeMap<>(parameters);
-            settings.keySet().removeAll(Set.of("user", "database", FORWARDED_PARAMETER));
+            settings.keySet().removeAll(Set.of("user", "database", FORWARDED_PARAMETER, CLIENT_PARAMETER, SIGNATURE_PARAMETER));
             return settings;
         }
 

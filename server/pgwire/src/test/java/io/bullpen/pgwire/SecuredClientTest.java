@@ -1,5 +1,15 @@
 package io.bullpen.pgwire;
 
+import java.util.Map;
+import io.bullpen.security.ScramVerifier;
+import java.time.Duration;
+import java.net.URLEncoder;
+import java.util.concurrent.TimeUnit;
+import java.nio.charset.StandardCharsets;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+import java.lang.reflect.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,6 +181,74 @@ class SecuredClientTest {
             leader.closedCursors.acquire();
             assertThat(analyst.isValid(0)).isFalse();
         }
+    }
+
+    @Test
+    void closesCursorsOfDroppedUserWhoseClientDoesNotRead() throws Exception {
+        try (Connection analyst = connect(leader, "ann", "sésame")) {
+            analyst.setAutoCommit(false);
+            var statement = analyst.createStatement();
+            statement.setFetchSize(1);
+            assertThat(statement.executeQuery(TestCoordinator.SELECT_UNBOUNDED).next()).isTrue();
+            Field streamField = QueryExecutorBase.class.getDeclaredField("pgStream");
+            streamField.setAccessible(true);
+            PGStream stream = (PGStream) streamField.get(analyst.unwrap(BaseConnection.class).getQueryExecutor());
+            // The error repeats the name, and so exceeds the buffers of the socket.
+            byte[] body = ("S" + "x".repeat(24 << 20) + "\0").getBytes(StandardCharsets.UTF_8);
+            stream.sendChar('D');
+            stream.sendInteger4(Integer.BYTES + body.length);
+            stream.send(body);
+            stream.flush();
+            assertThat(stream.receiveChar()).isEqualTo('E');
+
+            execute(administrator, "DROP USER ann");
+
+            assertThat(leader.closedCursors.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void storesVerifierThatTheClientHasComputed() throws SQLException {
+        String verifier = ScramVerifier.fromPassword("hashed").formatText();
+        execute(administrator, "ALTER USER ann PASSWORD '%s'".formatted(verifier));
+
+        assertRefused("28P01", () -> connect(leader, "ann", URLEncoder.encode(verifier, StandardCharsets.UTF_8)));
+        try (Connection analyst = connect(leader, "ann", "hashed")) {
+            execute(administrator, "DROP USER ann; CREATE USER ann PASSWORD '%s'".formatted(verifier));
+            assertRefused("28000", () -> execute(analyst, "SHOW TABLES"));
+        }
+    }
+
+    @Test
+    void refusesUnusablePasswordHashes() {
+        String verifier = ScramVerifier.fromPassword("hashed").formatText();
+        for (String hash : List.of(
+                "md5" + "0a".repeat(16),
+                verifier.replace("$4096:", "$2000000000:"),
+                verifier.replace("$4096:", "$1:"),
+                verifier.substring(0, verifier.length() - 4))) {
+            assertRefused("22023", () -> execute(administrator, "ALTER USER ann PASSWORD '%s'".formatted(hash)));
+        }
+    }
+
+    @Test
+    void delaysLoginsAfterRepeatedFailures() throws SQLException {
+        long startNanos = System.nanoTime();
+        for (int attempt = 0; attempt < 13; attempt++) {
+            assertRefused("28P01", () -> connect(leader, "ann", "wrong"));
+        }
+        connect(leader, "ann", "sésame").close();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void acceptsForwardedClientAddressOnlyFromNodes(@TempDir Path directory) throws IOException {
+        var request = new StartupRequest.Connect(Map.of("user", "ann"));
+        Credentials otherCredentials = CredentialsGenerator.createDirectory(directory, List.of());
+
+        assertThat(request.withClientAddress("client", credentials).findClientAddress(credentials)).contains("client");
+        assertThat(request.withClientAddress("client", otherCredentials).findClientAddress(credentials)).isEmpty();
     }
 
     @Test

@@ -1,11 +1,20 @@
 package io.bullpen.security;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** Checks the passwords of SQL and HTTP clients, on any thread. An unknown user fails like a wrong password. */
 public final class Authenticator {
+    public static final String THROTTLED_MESSAGE = "too many logins from this address have failed; try again in a few seconds";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
+
+    private final LoginThrottle throttle = new LoginThrottle();
     private final Credentials credentials;
     private final Function<String, Optional<String>> verifiersByUser;
     private final ScramVerifier administratorVerifier;
@@ -28,6 +37,32 @@ public final class Authenticator {
 
     public ScramExchange startExchange(String user, String firstMessage) {
         return new ScramExchange(getVerifier(user), firstMessage);
+    }
+
+    /** Returns a condition that is true while {@code user} has the password verifier that it has now. */
+    public BooleanSupplier watchPassword(String user) {
+        Optional<String> verifier = verifiersByUser.apply(user);
+        return () -> verifiersByUser.apply(user).equals(verifier);
+    }
+
+    /**
+     * Records a login, and blocks until the client may learn whether it has {@code proved} the password. Returns false if
+     * the server must answer with {@link #THROTTLED_MESSAGE} instead.
+     */
+    public boolean admitLogin(String user, String clientAddress, boolean proved) throws InterruptedException {
+        Optional<Duration> delay = throttle.recordAttempt(user, clientAddress, !proved, System.nanoTime());
+        if (delay.isEmpty()) {
+            return false;
+        }
+        if (!proved) {
+            LOGGER.warn(
+                    "Password authentication failed for user \"{}\" at {}{}",
+                    "%.64s".formatted(user).replaceAll("[\\p{C}\"]", "?"),
+                    clientAddress,
+                    delay.get().isZero() ? "" : "; its logins are throttled");
+        }
+        Thread.sleep(delay.get());
+        return true;
     }
 
     private ScramVerifier getVerifier(String user) {

@@ -1,5 +1,10 @@
 package io.bullpen.security;
 
+import java.util.HexFormat;
+import javax.crypto.spec.SecretKeySpec;
+import javax.crypto.Mac;
+import java.security.MessageDigest;
+import java.security.Key;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
@@ -40,15 +45,19 @@ public final class Credentials {
 
     private final Path directory;
     private final SSLContext tlsContext;
+    private final Key signatureKey;
 
-    private Credentials(Path directory, SSLContext tlsContext) {
+    private Credentials(Path directory, SSLContext tlsContext, PrivateKey nodeKey) {
+        signatureKey = new SecretKeySpec(nodeKey.getEncoded(), "HmacSHA256");
         this.directory = directory.toAbsolutePath().normalize();
         this.tlsContext = tlsContext;
     }
 
     public static Credentials readDirectory(Path directory) throws IOException {
         try {
-            return new Credentials(directory, createTlsContext(directory));
+            Certificate[] chain = readChain(directory.resolve(CERTIFICATE_FILE));
+            PrivateKey key = readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
+            return new Credentials(directory, createTlsContext(chain, key), key);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "the credentials in %s are invalid (%s); expected a PEM chain in %s and its PKCS #8 key in %s"
@@ -83,6 +92,21 @@ public final class Credentials {
         return engine;
     }
 
+    /** Returns a message authentication code, which only nodes can compute. */
+    public String signText(String text) {
+        try {
+            Mac mac = Mac.getInstance(signatureKey.getAlgorithm());
+            mac.init(signatureKey);
+            return HexFormat.of().formatHex(mac.doFinal(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK cannot compute " + signatureKey.getAlgorithm(), e);
+        }
+    }
+
+    public boolean verifySignature(String text, String signature) {
+        return MessageDigest.isEqual(signText(text).getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
+    }
+
     /** Returns the query string with which a libpq URL connects as the administrator. It contains no secret. */
     public String formatUrlParameters() {
         return "sslmode=verify-ca&sslrootcert=%s&passfile=%s"
@@ -106,14 +130,13 @@ public final class Credentials {
                 .replace("%2F", "/");
     }
 
-    private static SSLContext createTlsContext(Path directory) throws IOException, GeneralSecurityException {
-        Certificate[] chain = readChain(directory.resolve(CERTIFICATE_FILE));
+    private static SSLContext createTlsContext(Certificate[] chain, PrivateKey key) throws IOException, GeneralSecurityException {
         char[] noPassword = {};
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);
         store.setKeyEntry(
                 "node",
-                readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm()),
+key,
                 noPassword,
                 chain);
 

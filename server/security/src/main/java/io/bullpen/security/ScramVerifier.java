@@ -1,5 +1,6 @@
 package io.bullpen.security;
 
+import java.util.regex.Pattern;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
@@ -15,6 +16,12 @@ public final class ScramVerifier {
     private static final int ITERATION_COUNT = 4_096;
     private static final int SALT_BYTES = 16;
     private static final int KEY_BYTES = 32;
+
+    /** The coordinator computes the iterations for each HTTP request. */
+    private static final int MAX_ITERATION_COUNT = 100_000;
+
+    private static final Pattern TEXT_FORMAT = Pattern.compile(
+            "SCRAM-SHA-256\\$[0-9]{1,9}:(%1$s{4}){2,32}(%1$s{2}==|%1$s{3}=)?\\$%1$s{43}=:%1$s{43}=".formatted("[A-Za-z0-9+/]"));
 
     private final int iterationCount;
     private final byte[] salt;
@@ -39,6 +46,25 @@ public final class ScramVerifier {
         }
     }
 
+    /**
+     * Returns the text to store for a {@code PASSWORD} clause. As in PostgreSQL, {@code value} is a password, or a verifier
+     * that the client has computed. No two calls return the same text, so it identifies one change of a password.
+     */
+    public static String encodePassword(String value) {
+        if (!value.startsWith(MECHANISM.getName() + "$") && !value.matches("md5[0-9a-f]{32}")) {
+            return fromPassword(value).formatText();
+        }
+        int iterationCount = TEXT_FORMAT.matcher(value).matches() ? parseText(value).iterationCount : 0;
+        if (iterationCount < ITERATION_COUNT || iterationCount > MAX_ITERATION_COUNT) {
+            throw new QueryException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the hashed password is not a %s verifier with %d to %d iterations; pass one, or the password itself"
+                            .formatted(MECHANISM.getName(), ITERATION_COUNT, MAX_ITERATION_COUNT));
+        }
+        return value + "$" + Secrets.generateText(SALT_BYTES);
+    }
+
+    /** Ignores the fields that follow the server key. */
     static ScramVerifier parseText(String text) {
         String[] fields = text.split("[$:]", -1);
         Base64.Decoder decoder = Base64.getDecoder();

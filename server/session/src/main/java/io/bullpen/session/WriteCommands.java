@@ -93,7 +93,7 @@ final class WriteCommands {
         checkTablePrivilege();
         awaitDroppedQueries(entry -> CatalogLookup.readsTable(entry, statement.name()));
         awaitChange(notices -> editor.dropTable(statement, user, notices));
-        purgeIfRequested(statement);
+        purgeIfRequested(statement, /* isOwner= */ false);
         return new Result.Completion("DROP TABLE");
     }
 
@@ -105,8 +105,11 @@ final class WriteCommands {
     }
 
     private Result dropQuery(Statement.Drop statement) throws InterruptedException {
+        boolean isOwner = CatalogLookup.findQuery(control.getCatalog(), statement.name())
+                .filter(entry -> entry.owner().equals(user.name()))
+                .isPresent();
         retryWhileInUse(notices -> editor.dropQuery(statement, user, notices));
-        purgeIfRequested(statement);
+        purgeIfRequested(statement, isOwner);
         return new Result.Completion("DROP QUERY");
     }
 
@@ -221,14 +224,15 @@ final class WriteCommands {
                 && CatalogLookup.findQuery(catalog, entry.query().name()).isEmpty());
     }
 
+    /** Refuses a statement before it waits. The editor checks again when the statement runs. */
     private void checkTablePrivilege() {
-        user.checkAdministrator(control.getCatalog(), "change tables, their rows and their watermarks");
+        user.checkTablePrivilege(control.getCatalog());
     }
 
-    private void purgeIfRequested(Statement.Drop statement) throws InterruptedException {
+    private void purgeIfRequested(Statement.Drop statement, boolean isOwner) throws InterruptedException {
         if (statement.purge()) {
             awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
-            awaitChange(_ -> editor.purgeTopics(statement, user));
+            awaitChange(_ -> editor.purgeTopics(statement, user, isOwner));
         }
     }
 

@@ -58,6 +58,8 @@ class SystemTablesTest extends SessionFixture {
                 "SELECT file_write('x', 'PATH') FROM pg_class",
                 "SELECT \"FILE_WRITE\"('x', 'PATH') FROM pg_class",
                 "SELECT public.csvwrite('PATH', 'SELECT 1') FROM pg_class",
+                "SELECT file_read current_setting('application_name') FROM pg_class",
+                "SELECT public.rand current_setting('application_name') FROM pg_class",
                 "SELECT * FROM pg_class, csvread('PATH')",
                 "SELECT relname::java_object FROM pg_class"
             })

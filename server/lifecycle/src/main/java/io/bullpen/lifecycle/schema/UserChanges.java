@@ -95,6 +95,6 @@ public record UserChanges(ChangeContext context, SessionUser actor) {
     }
 
     private static String createVerifier(String password) {
-        return ScramVerifier.fromPassword(password).formatText();
+        return ScramVerifier.encodePassword(password);
     }
 }

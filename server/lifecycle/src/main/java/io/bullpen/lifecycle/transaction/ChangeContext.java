@@ -93,10 +93,11 @@ public record ChangeContext(
                 });
     }
 
-    /** Runs {@code update}, unless the definitions that the statement was validated against have changed. */
+    /** Runs {@code update}, unless the users or definitions that the statement was validated against have changed. */
     public CompletableFuture<Catalog> recordAtCut(ClusterControl.Hold hold, ClusterControl.Update update) {
         return control.updateCatalog(hold, (latest, earliestCutNanos) -> {
             if (latest.nextId() != catalog.nextId()
+                    || !latest.users().equals(catalog.users())
                     || !latest.definitions().equals(catalog.definitions())
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))

@@ -59,6 +59,10 @@ public record SessionUser(String name, boolean authenticated, Set<String> verifi
         }
     }
 
+    public void checkTablePrivilege(Catalog catalog) {
+        checkAdministrator(catalog, "change tables, their rows and their watermarks");
+    }
+
     /** Passes if {@code query} does not exist. */
     public void checkOwner(Catalog catalog, String query) {
         CatalogLookup.findQuery(catalog, query)

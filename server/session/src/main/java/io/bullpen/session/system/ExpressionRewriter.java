@@ -45,6 +45,10 @@ final class ExpressionRewriter {
             } else {
                 parts.add(readOperand(node));
             }
+            // A template can begin with a parenthesis, and H2 would take the preceding name for a function.
+            if (parts.size() > 1 && parts.getLast().startsWith("(") && !VERBATIM_TOKENS.contains(parts.get(parts.size() - 2))) {
+                throw node.createUnsupportedError();
+            }
         }
         return String.join(" ", parts);
     }
