@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
 
 /** The entry point. The exit status is 0 for success, 1 for a failure and 2 for invalid arguments. */
 @Command(
@@ -73,7 +74,10 @@ public final class BullpenCommand {
 
     static CommandLine createCommandLine(Map<String, String> environment) {
         ConfiguredDefaults defaults = new ConfiguredDefaults(environment);
-        return new CommandLine(new BullpenCommand())
+        CommandLine root = new CommandLine(new BullpenCommand());
+        var usageHandler = root.getParameterExceptionHandler();
+        return root.setParameterExceptionHandler(
+                        (failure, arguments) -> usageHandler.handleParseException(redactUrls(failure), arguments))
                 .addMixin("defaults", defaults)
                 .setDefaultValueProvider(defaults)
                 .registerConverter(Duration.class, Durations::parseDuration)
@@ -87,6 +91,13 @@ public final class BullpenCommand {
                     commandLine.getErr().println("bullpen: " + message.orElseThrow(() -> failure));
                     return CommandLine.ExitCode.SOFTWARE;
                 });
+    }
+
+    /** picocli quotes a misplaced argument, and a SQL URL can contain a password. */
+    private static ParameterException redactUrls(ParameterException failure) {
+        String message = String.valueOf(failure.getMessage());
+        String redacted = message.replaceFirst("(?s)(postgres(?:ql)?://).*?('?)\\z", "$1...$2");
+        return redacted.equals(message) ? failure : new ParameterException(failure.getCommandLine(), redacted);
     }
 
     /** Returns the message of an expected failure. Any other failure is a defect, and needs its stack trace. */

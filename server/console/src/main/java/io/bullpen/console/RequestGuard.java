@@ -1,16 +1,16 @@
 package io.bullpen.console;
 
-import io.javalin.http.TooManyRequestsResponse;
-import java.util.function.BooleanSupplier;
 import io.bullpen.security.Authenticator;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Header;
+import io.javalin.http.TooManyRequestsResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses requests from other origins and from unknown users. It runs before every handler. */

@@ -1,17 +1,17 @@
 package io.bullpen.console;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.io.EndPoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.session.SqlService;
 import io.javalin.http.Context;
 import io.javalin.http.TooManyRequestsResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 
 /** Runs the SQL script in a request's body, and streams one JSON object per line until the script ends. */
 final class SqlEndpoint {
@@ -42,7 +42,10 @@ final class SqlEndpoint {
             // This thread blocks while the client does not read, so another one must check.
             Future<?> authorizationCheck = ForkJoinPool.commonPool()
                     .scheduleWithFixedDelay(
-                            () -> endIfUnauthorized(response, socket), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                            () -> endIfUnauthorized(response, socket),
+                            0,
+                            AUTHORIZATION_INTERVAL_MILLIS,
+                            TimeUnit.MILLISECONDS);
             try {
                 streamResponse(context, context.body(), response);
             } finally {

@@ -1,8 +1,5 @@
 package io.bullpen.console;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
@@ -24,8 +21,10 @@ import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
 import io.bullpen.sql.InferredParameter;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -43,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -189,7 +189,8 @@ class ConsoleServerTest {
     @Test
     void refusesScriptIfPasswordChangesDuringLogin(@TempDir Path directory) throws Exception {
         Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
-        AtomicReference<String> verifier = new AtomicReference<>(ScramVerifier.fromPassword("old").formatText());
+        AtomicReference<String> verifier =
+                new AtomicReference<>(ScramVerifier.fromPassword("old").formatText());
         SqlService engine = createEngine();
         SqlService service = (SqlService) Proxy.newProxyInstance(
                 SqlService.class.getClassLoader(), new Class<?>[] {SqlService.class}, (_, method, arguments) -> {
@@ -199,7 +200,9 @@ class ConsoleServerTest {
         startServer(service, new Authenticator(credentials, _ -> Optional.of(verifier.get())));
         client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
 
-        assertThat(sendAuthenticatedRequest(createScriptRequest("SELECT 1"), "analyst:old").statusCode()).isEqualTo(401);
+        assertThat(sendAuthenticatedRequest(createScriptRequest("SELECT 1"), "analyst:old")
+                        .statusCode())
+                .isEqualTo(401);
     }
 
     @Test
@@ -214,7 +217,9 @@ class ConsoleServerTest {
         System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
         try {
             for (int attempt = 0; attempt < 14; attempt++) {
-                assertThat(sendAuthenticatedRequest(createRequest("/"), "bullpen:guess").statusCode()).isEqualTo(401);
+                assertThat(sendAuthenticatedRequest(createRequest("/"), "bullpen:guess")
+                                .statusCode())
+                        .isEqualTo(401);
             }
         } finally {
             System.setErr(standardError);
@@ -233,7 +238,8 @@ class ConsoleServerTest {
         startServer(service, null);
         try (Socket socket = new Socket(HOST, server.getPort())) {
             socket.getOutputStream()
-                    .write("POST /api/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+                    .write("POST /api/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+                            .getBytes(StandardCharsets.UTF_8));
             socket.getInputStream().skipNBytes(1_000);
 
             service.userDropped = true;

@@ -183,7 +183,8 @@ public final class CatalogEditor {
     public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user, boolean isOwner) {
         return enqueueStatement(user, _ -> {}, context -> {
             if (!isOwner) {
-                user.checkAdministrator(context.catalog(), "purge " + statement.kind().formatName(statement.name()));
+                user.checkAdministrator(
+                        context.catalog(), "purge " + statement.kind().formatName(statement.name()));
             }
             return OutputTopics.purgeTopics(context, statement);
         });

@@ -1,12 +1,12 @@
 package io.bullpen.pgwire;
 
-import java.net.InetSocketAddress;
 import io.bullpen.data.QueryException;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -141,7 +141,8 @@ final class ClientConnection implements Runnable {
         });
         try (QueryProtocol protocol = new QueryProtocol(channel, session)) {
             if (authenticator != null) {
-                String clientAddress = request.findClientAddress(authenticator.getCredentials()).orElseGet(this::getPeerAddress);
+                String clientAddress = request.findClientAddress(authenticator.getCredentials())
+                        .orElseGet(this::getPeerAddress);
                 handshake.authenticateUser(request.getUser(), clientAddress, authenticator);
                 decoder.allowLargeMessages();
             }

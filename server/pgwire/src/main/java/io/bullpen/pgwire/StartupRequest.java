@@ -1,10 +1,10 @@
 package io.bullpen.pgwire;
 
 import io.bullpen.security.Credentials;
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -46,13 +46,15 @@ sealed interface StartupRequest {
         /** Returns the address that a standby has added. A client cannot compute its signature. */
         Optional<String> findClientAddress(Credentials credentials) {
             return Optional.ofNullable(parameters.get(CLIENT_PARAMETER))
-                    .filter(address -> credentials.verifySignature(address, parameters.getOrDefault(SIGNATURE_PARAMETER, "")));
+                    .filter(address ->
+                            credentials.verifySignature(address, parameters.getOrDefault(SIGNATURE_PARAMETER, "")));
         }
 
         /** Returns the parameters that are settings of the session. */
         Map<String, String> getSettings() {
             Map<String, String> settings = new TreeMap<>(parameters);
-            settings.keySet().removeAll(Set.of("user", "database", FORWARDED_PARAMETER, CLIENT_PARAMETER, SIGNATURE_PARAMETER));
+            settings.keySet()
+                    .removeAll(Set.of("user", "database", FORWARDED_PARAMETER, CLIENT_PARAMETER, SIGNATURE_PARAMETER));
             return settings;
         }
 

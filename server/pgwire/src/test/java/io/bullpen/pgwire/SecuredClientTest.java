@@ -1,15 +1,5 @@
 package io.bullpen.pgwire;
 
-import java.util.Map;
-import io.bullpen.security.ScramVerifier;
-import java.time.Duration;
-import java.net.URLEncoder;
-import java.util.concurrent.TimeUnit;
-import java.nio.charset.StandardCharsets;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.PGStream;
-import org.postgresql.core.QueryExecutorBase;
-import java.lang.reflect.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,14 +7,21 @@ import io.bullpen.catalog.UserEntry;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
+import io.bullpen.security.ScramVerifier;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -35,6 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecuredClientTest {
@@ -189,10 +189,12 @@ class SecuredClientTest {
             analyst.setAutoCommit(false);
             var statement = analyst.createStatement();
             statement.setFetchSize(1);
-            assertThat(statement.executeQuery(TestCoordinator.SELECT_UNBOUNDED).next()).isTrue();
+            assertThat(statement.executeQuery(TestCoordinator.SELECT_UNBOUNDED).next())
+                    .isTrue();
             Field streamField = QueryExecutorBase.class.getDeclaredField("pgStream");
             streamField.setAccessible(true);
-            PGStream stream = (PGStream) streamField.get(analyst.unwrap(BaseConnection.class).getQueryExecutor());
+            PGStream stream = (PGStream)
+                    streamField.get(analyst.unwrap(BaseConnection.class).getQueryExecutor());
             // The error repeats the name, and so exceeds the buffers of the socket.
             byte[] body = ("S" + "x".repeat(24 << 20) + "\0").getBytes(StandardCharsets.UTF_8);
             stream.sendChar('D');
@@ -247,8 +249,10 @@ class SecuredClientTest {
         var request = new StartupRequest.Connect(Map.of("user", "ann"));
         Credentials otherCredentials = CredentialsGenerator.createDirectory(directory, List.of());
 
-        assertThat(request.withClientAddress("client", credentials).findClientAddress(credentials)).contains("client");
-        assertThat(request.withClientAddress("client", otherCredentials).findClientAddress(credentials)).isEmpty();
+        assertThat(request.withClientAddress("client", credentials).findClientAddress(credentials))
+                .contains("client");
+        assertThat(request.withClientAddress("client", otherCredentials).findClientAddress(credentials))
+                .isEmpty();
     }
 
     @Test

@@ -1,16 +1,17 @@
 package io.bullpen.security;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks the passwords of SQL and HTTP clients, on any thread. An unknown user fails like a wrong password. */
 public final class Authenticator {
-    public static final String THROTTLED_MESSAGE = "too many logins from this address have failed; try again in a few seconds";
+    public static final String THROTTLED_MESSAGE =
+            "too many logins from this address have failed; try again in a few seconds";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
 

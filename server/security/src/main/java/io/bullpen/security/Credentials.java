@@ -1,10 +1,5 @@
 package io.bullpen.security;
 
-import java.util.HexFormat;
-import javax.crypto.spec.SecretKeySpec;
-import javax.crypto.Mac;
-import java.security.MessageDigest;
-import java.security.Key;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
@@ -12,15 +7,20 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -56,7 +56,8 @@ public final class Credentials {
     public static Credentials readDirectory(Path directory) throws IOException {
         try {
             Certificate[] chain = readChain(directory.resolve(CERTIFICATE_FILE));
-            PrivateKey key = readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
+            PrivateKey key =
+                    readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
             return new Credentials(directory, createTlsContext(chain, key), key);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -104,7 +105,8 @@ public final class Credentials {
     }
 
     public boolean verifySignature(String text, String signature) {
-        return MessageDigest.isEqual(signText(text).getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
+        return MessageDigest.isEqual(
+                signText(text).getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the query string with which a libpq URL connects as the administrator. It contains no secret. */
@@ -130,15 +132,12 @@ public final class Credentials {
                 .replace("%2F", "/");
     }
 
-    private static SSLContext createTlsContext(Certificate[] chain, PrivateKey key) throws IOException, GeneralSecurityException {
+    private static SSLContext createTlsContext(Certificate[] chain, PrivateKey key)
+            throws IOException, GeneralSecurityException {
         char[] noPassword = {};
         KeyStore store = KeyStore.getInstance("JKS");
         store.load(null, null);
-        store.setKeyEntry(
-                "node",
-key,
-                noPassword,
-                chain);
+        store.setKeyEntry("node", key, noPassword, chain);
 
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(store, noPassword);

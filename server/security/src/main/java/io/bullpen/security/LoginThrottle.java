@@ -23,7 +23,8 @@ final class LoginThrottle {
     synchronized Optional<Duration> recordAttempt(String user, String address, boolean failed, long nowNanos) {
         // The client chooses the length of the name.
         String userKey = address + " " + user.hashCode();
-        long delayNanos = Math.max(userBuckets.getDelayNanos(userKey, nowNanos), addressBuckets.getDelayNanos(address, nowNanos));
+        long delayNanos =
+                Math.max(userBuckets.getDelayNanos(userKey, nowNanos), addressBuckets.getDelayNanos(address, nowNanos));
         if (delayNanos > MAX_DELAY.toNanos()) {
             return Optional.empty();
         }

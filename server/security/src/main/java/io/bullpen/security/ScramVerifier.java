@@ -1,6 +1,5 @@
 package io.bullpen.security;
 
-import java.util.regex.Pattern;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
@@ -9,6 +8,7 @@ import io.bullpen.data.SqlState;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
 /** What a server stores to check a SCRAM-SHA-256 password (RFC 7677). It is not sufficient to log in. */
 public final class ScramVerifier {
@@ -20,8 +20,9 @@ public final class ScramVerifier {
     /** The coordinator computes the iterations for each HTTP request. */
     private static final int MAX_ITERATION_COUNT = 100_000;
 
-    private static final Pattern TEXT_FORMAT = Pattern.compile(
-            "SCRAM-SHA-256\\$[0-9]{1,9}:(%1$s{4}){2,32}(%1$s{2}==|%1$s{3}=)?\\$%1$s{43}=:%1$s{43}=".formatted("[A-Za-z0-9+/]"));
+    private static final Pattern TEXT_FORMAT =
+            Pattern.compile("SCRAM-SHA-256\\$[0-9]{1,9}:(%1$s{4}){2,32}(%1$s{2}==|%1$s{3}=)?\\$%1$s{43}=:%1$s{43}="
+                    .formatted("[A-Za-z0-9+/]"));
 
     private final int iterationCount;
     private final byte[] salt;

@@ -19,7 +19,8 @@ class LoginThrottleTest {
         assertThat(throttle.recordAttempt("ann", "first", false, MINUTE_NANOS)).isEmpty();
         assertThat(throttle.recordAttempt("ann", "second", false, MINUTE_NANOS)).contains(Duration.ZERO);
         assertThat(throttle.recordAttempt("bob", "first", false, MINUTE_NANOS)).contains(Duration.ZERO);
-        assertThat(throttle.recordAttempt("ann", "first", false, MINUTE_NANOS + 4_000_000_000L)).contains(Duration.ZERO);
+        assertThat(throttle.recordAttempt("ann", "first", false, MINUTE_NANOS + 4_000_000_000L))
+                .contains(Duration.ZERO);
     }
 
     @Test
@@ -36,7 +37,8 @@ class LoginThrottleTest {
 
     private long countAnswersInOneMinute(IntFunction<String> users) {
         return IntStream.rangeClosed(0, 60_000)
-                .filter(millis -> throttle.recordAttempt(users.apply(millis), "first", true, millis * 1_000_000L).isPresent())
+                .filter(millis -> throttle.recordAttempt(users.apply(millis), "first", true, millis * 1_000_000L)
+                        .isPresent())
                 .count();
     }
 }

@@ -2,29 +2,30 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.CatalogEditor;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.lookup.GroupChooser;
+import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.session.rows.RowStatements;
+import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.bullpen.lifecycle.transaction.SessionUser;
-import io.bullpen.lifecycle.CatalogEditor;
-import io.bullpen.catalog.Namespace;
-import io.bullpen.lifecycle.lookup.GroupChooser;
-import io.bullpen.data.SqlState;
-import io.bullpen.data.QueryException;
-import io.bullpen.lifecycle.schema.RowEdit;
-import io.bullpen.cluster.control.ClusterStatus;
-import io.bullpen.sql.Statement;
-import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.session.rows.RowStatements;
-import io.bullpen.sql.StatementParser;
-import io.bullpen.sql.SqlScript;
 
 /** A slow statement occupies the queue, so that a revocation and a user's statement both wait behind it. */
 @Timeout(60)
@@ -50,7 +51,8 @@ class QueuedAuthorizationTest extends SessionFixture {
             ALTER USER ann NOSUPERUSER; INSERT INTO symbols VALUES ('A', 'B', 1); INSUFFICIENT_PRIVILEGE
             ALTER USER ann NOSUPERUSER; DROP TABLE trades; INSUFFICIENT_PRIVILEGE
             """)
-    void refusesStatementQueuedBehindRevocation(String revocation, String sql, SqlState expectedState) throws Exception {
+    void refusesStatementQueuedBehindRevocation(String revocation, String sql, SqlState expectedState)
+            throws Exception {
         SessionUser user = SessionUser.ofAuthenticated("ann", control.catalog);
         CompletableFuture<RowEdit> slowEdit = new CompletableFuture<>();
         var _ = editor.editRows("symbols", _ -> slowEdit.join(), ADMINISTRATOR, _ -> {});
@@ -61,7 +63,9 @@ class QueuedAuthorizationTest extends SessionFixture {
 
         assertThatThrownBy(result::get)
                 .cause()
-                .isInstanceOfSatisfying(QueryException.class, error -> assertThat(error.getState()).isEqualTo(expectedState));
+                .isInstanceOfSatisfying(
+                        QueryException.class,
+                        error -> assertThat(error.getState()).isEqualTo(expectedState));
         assertThat(control.catalog).isEqualTo(revokedCatalog.get());
     }
 
@@ -90,7 +94,8 @@ class QueuedAuthorizationTest extends SessionFixture {
 
     private CompletableFuture<?> submitStatement(String sql, SessionUser user) {
         return switch (parseStatement(sql)) {
-            case Statement.Drop drop when drop.kind() == Statement.ObjectKind.USER -> editor.dropUser(drop, user, _ -> {});
+            case Statement.Drop drop
+            when drop.kind() == Statement.ObjectKind.USER -> editor.dropUser(drop, user, _ -> {});
             case Statement.Drop drop -> editor.dropTable(drop, user, _ -> {});
             case Statement.AlterUser alter -> editor.alterUser(alter, user, _ -> {});
             case Statement.CreateQuery create -> editor.createQueries(List.of(create), user, _ -> {});

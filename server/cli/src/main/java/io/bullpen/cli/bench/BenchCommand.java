@@ -33,6 +33,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -128,6 +129,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--url",
             paramLabel = "URL",
+            showDefaultValue = Visibility.NEVER,
             description = "Use the cluster with this SQL URL and --kafka. Omits CPU figures.")
     private @Nullable String sqlUrl;
 
@@ -171,7 +173,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (remote.externalKafka() == null) {
             throw new CommandException("--url needs the brokers of that cluster; pass --kafka");
         }
-        try (var client = new ClusterClient(() -> SqlConnections.openConnection(url))) {
+        try (var client = new ClusterClient(() -> SqlConnections.openConnection(url, System.getenv()))) {
             return new Benchmark(
                             LocalBenchmark.readKafkaTarget(remote.resolveKafka(), remote.access()),
                             client,

@@ -4,6 +4,7 @@ import io.bullpen.cli.option.DataDirectoryOption;
 import java.io.IOException;
 import java.sql.Connection;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -15,11 +16,13 @@ public final class ConnectionOptions {
     @Option(
             names = "--url",
             paramLabel = "URL",
+            showDefaultValue = Visibility.NEVER,
             description = "postgresql://user@host:port/bullpen. Default: the local cluster.")
     private @Nullable String url;
 
     public Connection openConnection() throws IOException {
-        return SqlConnections.openConnection(
-                url != null ? url : directory.openCluster().requireSqlUrl());
+        return url != null
+                ? SqlConnections.openConnection(url, System.getenv())
+                : SqlConnections.openConnection(directory.openCluster().requireSqlUrl());
     }
 }

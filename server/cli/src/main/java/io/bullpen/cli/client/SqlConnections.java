@@ -1,84 +1,112 @@
 package io.bullpen.cli.client;
 
 import io.bullpen.cli.common.CommandException;
-import java.net.URI;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import org.postgresql.PGProperty;
+import java.util.StringJoiner;
+import org.postgresql.jdbc.SslMode;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
+import org.postgresql.util.GT;
+import org.postgresql.util.PSQLState;
 
 /** Connects to a coordinator. */
 public final class SqlConnections {
-    /** The driver's names of the libpq parameters that it spells differently. */
-    private static final Map<String, String> DRIVER_NAMES = Map.of(
-            "application_name",
-            "ApplicationName",
-            "channel_binding",
-            "channelBinding",
-            "connect_timeout",
-            "loginTimeout",
-            "gssencmode",
-            "gssEncMode");
-
     private SqlConnections() {}
+
+    /** Connects to {@code url}, regardless of libpq's environment variables. */
+    public static Connection openConnection(String url) {
+        return openConnection(url, Map.of());
+    }
 
     /**
      * Opens a connection that uses the simple query protocol, so that a script reaches the server as one message.
      *
-     * @param url a libpq URL; its password defaults to {@code PGPASSWORD}, and then to the password file
+     * @param url a libpq URL; its password defaults to {@code PGPASSWORD} in {@code environment}, and then to the password file
      */
-    public static Connection openConnection(String url) {
-        URI uri = URI.create(url);
-        if (uri.getHost() == null || !("postgresql".equals(uri.getScheme()) || "postgres".equals(uri.getScheme()))) {
-            throw new CommandException("the SQL URL is invalid; use the form postgresql://user@host:port/bullpen");
-        }
-        String[] credentials =
-                Objects.requireNonNullElse(uri.getUserInfo(), "bullpen").split(":", 2);
-        Properties properties = new Properties();
-        properties.setProperty("user", credentials[0]);
-        String password = credentials.length > 1 ? credentials[1] : System.getenv("PGPASSWORD");
-        if (password != null) {
-            properties.setProperty("password", password);
-        }
-
-        properties.setProperty("preferQueryMode", "simple");
-        properties.setProperty("loginTimeout", "20");
-        for (String parameter :
-                Objects.requireNonNullElse(uri.getRawQuery(), "").split("&", -1)) {
-            if (!parameter.isEmpty()) {
-                applyParameter(parameter, properties);
+    public static Connection openConnection(String url, Map<String, String> environment) {
+        SqlUrl target = SqlUrl.parseUrl(url, environment);
+        StringJoiner failures = new StringJoiner(" or ");
+        for (Iterator<String> addresses = target.addresses().iterator(); ; ) {
+            String address = addresses.next();
+            try {
+                return connectToAddress(address, buildProperties(target));
+            } catch (SQLException failure) {
+                failures.add("%s (%s)"
+                        .formatted(
+                                address,
+                                Objects.requireNonNullElse(failure.getCause(), failure)
+                                        .getMessage()));
+                if (!addresses.hasNext()
+                        || PSQLState.INVALID_PASSWORD.getState().equals(failure.getSQLState())) {
+                    throw new CommandException(
+                            "cannot connect to the coordinator at %s; see 'bullpen cluster status'".formatted(failures),
+                            failure);
+                }
             }
-        }
-        String address = uri.getRawAuthority().replaceFirst(".*@", "");
-        try {
-            return DriverManager.getConnection("jdbc:postgresql://%s/bullpen".formatted(address), properties);
-        } catch (SQLException failure) {
-            Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-            throw new CommandException(
-                    "cannot connect to the coordinator at %s (%s); see 'bullpen cluster status'"
-                            .formatted(address, cause.getMessage()),
-                    failure);
         }
     }
 
-    /** Applies {@code name=value} from a URL. The driver itself would ignore a name that it does not know. */
-    private static void applyParameter(String parameter, Properties properties) {
-        String[] parts = URLDecoder.decode(parameter, StandardCharsets.UTF_8).split("=", 2);
-        String name = DRIVER_NAMES.getOrDefault(parts[0], parts[0]);
-        String value = parts.length > 1 ? parts[1] : "";
-        if (name.equals("passfile")) {
-            // The driver has no connection property for this libpq parameter.
-            System.setProperty("org.postgresql.pgpassfile", value);
-        } else if (PGProperty.forName(name) != null) {
-            properties.setProperty(name, value);
-        } else {
-            throw new CommandException(
-                    "parameter \"%s\" of the SQL URL is not supported; correct or remove it".formatted(parts[0]));
+    private static Properties buildProperties(SqlUrl url) {
+        Properties properties = new Properties();
+        properties.setProperty("preferQueryMode", "simple");
+        properties.setProperty("loginTimeout", "20");
+        url.parameters().forEach((name, value) -> {
+            if (name.equals("passfile")) {
+                // The driver has no connection property for this libpq parameter.
+                System.setProperty("org.postgresql.pgpassfile", value);
+            } else {
+                properties.setProperty(SqlUrl.getDriverName(name), value);
+            }
+        });
+        return properties;
+    }
+
+    /** Unlike the driver, libpq verifies the server's certificate in every mode, if a root certificate exists. */
+    private static Connection connectToAddress(String address, Properties properties) throws SQLException {
+        String url = "jdbc:postgresql://%s/bullpen".formatted(address);
+        boolean hasRootCertificate = selectRootCertificate(properties);
+        SslMode mode = SslMode.of(properties);
+        if (!hasRootCertificate || mode == SslMode.DISABLE || mode.verifyCertificate()) {
+            return DriverManager.getConnection(url, properties);
         }
+        properties.setProperty("sslmode", "verify-ca");
+        try {
+            return DriverManager.getConnection(url, properties);
+        } catch (SQLException failure) {
+            // Its SQLSTATE is also that of a missing password.
+            if (mode.requireEncryption()
+                    || !GT.tr("The server does not support SSL.").equals(failure.getMessage())) {
+                throw failure;
+            }
+            properties.setProperty("sslmode", "disable");
+            return DriverManager.getConnection(url, properties);
+        }
+    }
+
+    /** Returns true if there is a root certificate with which to verify the server. */
+    private static boolean selectRootCertificate(Properties properties) {
+        Path defaults = Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), ".postgresql");
+        properties.putIfAbsent("sslrootcert", defaults.resolve("root.crt").toString());
+        if (properties.getProperty("sslrootcert").equals("system")) {
+            properties.putIfAbsent("sslmode", "verify-full");
+            if (!properties.getProperty("sslmode").equals("verify-full")) {
+                throw new CommandException("sslrootcert=system trusts every public authority; use sslmode=verify-full");
+            }
+            properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
+            return true;
+        }
+        boolean exists = Files.exists(Path.of(properties.getProperty("sslrootcert")));
+        if (exists && Files.exists(defaults.resolve("root.crl"))) {
+            throw new CommandException("the revocation list %s is not supported; use psql, or set another HOME"
+                    .formatted(defaults.resolve("root.crl")));
+        }
+        return exists;
     }
 }

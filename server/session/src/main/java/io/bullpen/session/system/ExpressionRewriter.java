@@ -46,7 +46,9 @@ final class ExpressionRewriter {
                 parts.add(readOperand(node));
             }
             // A template can begin with a parenthesis, and H2 would take the preceding name for a function.
-            if (parts.size() > 1 && parts.getLast().startsWith("(") && !VERBATIM_TOKENS.contains(parts.get(parts.size() - 2))) {
+            if (parts.size() > 1
+                    && parts.getLast().startsWith("(")
+                    && !VERBATIM_TOKENS.contains(parts.get(parts.size() - 2))) {
                 throw node.createUnsupportedError();
             }
         }
