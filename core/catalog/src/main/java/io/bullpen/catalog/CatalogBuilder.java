@@ -66,7 +66,7 @@ final class CatalogBuilder {
             case HistoryEntry entry -> history = entry.appendTo(history);
             case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
             case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
-                streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points));
+                streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points, dataflows.values()));
             case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
             case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->

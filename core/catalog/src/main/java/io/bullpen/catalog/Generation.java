@@ -65,6 +65,13 @@ public record Generation(
 
             @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
             RowCounts rowCounts) {
+        /** Returns the furthest position that is committed beyond the checkpoint, or {@link Position#BEGINNING}. */
+        public Position findReplayEnd() {
+            return outputs.positions().stream()
+                    .filter(position -> position.isAbove(checkpoint.position()))
+                    .reduce(Position.BEGINNING, Position::max);
+        }
+
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
         public long computeEarliestCutNanos() {
             long stateNanos = checkpoint.taskStates().isEmpty()

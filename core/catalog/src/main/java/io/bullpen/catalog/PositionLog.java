@@ -67,6 +67,7 @@ public final class PositionLog {
      * One task's part of a {@link SavedState}, stored under the ID of the query.
      *
      * @param replayPoints those of the task's source partitions
+     * @param readPositions how far the task had read them
      */
     @Stored("SavedPart")
     public record SavedPart(
@@ -74,7 +75,8 @@ public final class PositionLog {
             @Stored("task") int task,
             @Stored("taskCount") int taskCount,
             @Stored("file") Checkpoint.StateFile file,
-            @Stored("replayPoints") List<SourcePoint> replayPoints)
+            @Stored("replayPoints") List<SourcePoint> replayPoints,
+            @Stored(value = "readPositions", defaultJson = "{}") Map<Integer, ReadPosition> readPositions)
             implements Progress {}
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
@@ -139,7 +141,10 @@ public final class PositionLog {
                                     .flatMap(part -> part.replayPoints().stream())
                                     .toList(),
                             parts.stream().map(part -> List.of(part.file())).toList(),
-                            List.of()));
+                            List.of()),
+                    parts.stream()
+                            .flatMap(part -> part.readPositions().entrySet().stream())
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ReadPosition::max, TreeMap::new)));
         });
     }
 

@@ -6,6 +6,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +34,9 @@ public record StreamEntry(
         @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds,
 
         @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
-        SchemaHistory schemaHistory)
+        SchemaHistory schemaHistory,
+
+@Stored(value = "requiredWatermarks", defaultJson = "[]") List<RequiredWatermark> requiredWatermarks)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */
@@ -52,7 +55,7 @@ public record StreamEntry(
                 committedSideOutputs,
                 List.of(),
                 List.of(),
-                SchemaHistory.EMPTY);
+                SchemaHistory.EMPTY, List.of());
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -120,10 +123,14 @@ public record StreamEntry(
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
-    StreamEntry withAdvances(List<SourcePoint> points) {
+    StreamEntry withAdvances(List<SourcePoint> points, Collection<DataflowEntry> dataflows) {
+        List<RequiredWatermark> required = dataflows.stream()
+                .filter(dataflow -> dataflow.readsStream(table.name()))
+                .flatMap(dataflow -> RequiredWatermark.streamRequirements(this, dataflow, points))
+                .toList();
         List<SourcePoint> all =
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return copyWith(copy -> copy.advances = all);
+        return copyWith(copy -> { copy.advances = all; copy.requiredWatermarks = required; });
     }
 
     /** Returns false if a later mark at or below {@code startOffsets} has superseded {@code mark}. */
@@ -166,7 +173,7 @@ public record StreamEntry(
                 copy.committedSideOutputs,
                 copy.marks,
                 copy.arrivalBounds,
-                copy.schemaHistory);
+                copy.schemaHistory, copy.requiredWatermarks);
     }
 
     /** The components that can change. */
@@ -179,5 +186,6 @@ public record StreamEntry(
         List<ReplayMark> marks = marks();
         List<ArrivalBound> arrivalBounds = arrivalBounds();
         SchemaHistory schemaHistory = schemaHistory();
+List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
     }
 }

@@ -180,6 +180,11 @@ public final class SimulatedLog {
         getPartition(partition).truncateRecords(offset);
     }
 
+    /** While {@code online} is false, {@code partition} has no leader, and every listing or fetch that includes it fails. */
+    public void setOnline(LogPartition partition, boolean online) {
+        getPartition(partition).setOnline(online);
+    }
+
     /** Starts a new leader epoch in each partition of {@code topic}, and loses no record. */
     public void electLeaders(String topic) {
         getPartitions(topic).forEach(SimulatedPartition::startEpoch);

@@ -1,5 +1,7 @@
 package io.bullpen.simulation;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -71,14 +73,24 @@ final class SimulatedLogClient implements LogService {
         return sendLookup(
                 topic,
                 () -> log.getPartitions(topic).stream()
-                        .map(SimulatedPartition::getOffsets)
+                        .map(partition -> partition.requireOnline().getOffsets())
                         .toList());
     }
 
     @Override
+    public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
+ return mapOnlinePartitions(topic, SimulatedPartition::getOffsets);
+}
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
+ return mapOnlinePartitions(topic, partition -> partition.findOffset(timestampMillis));
+}
+
+    @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
         return sendRequest(() -> IntStream.range(0, timestampsMillis.size())
-                .mapToObj(index -> log.getPartitions(topic).get(index).findOffset(timestampsMillis.get(index)))
+                .mapToObj(index -> log.getPartitions(topic).get(index).requireOnline().findOffset(timestampsMillis.get(index)))
                 .toList());
     }
 
@@ -128,6 +140,13 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public void close() {}
+
+    private <T> CompletableFuture<Map<Integer, T>> mapOnlinePartitions(String topic, Function<SimulatedPartition, T> request) {
+        return sendRequest(() -> {
+            List<SimulatedPartition> partitions = log.getPartitions(topic);
+            return partitions.stream().filter(SimulatedPartition::isOnline).collect(Collectors.toMap(partitions::indexOf, request));
+        });
+    }
 
     private CompletableFuture<Void> awaitThrottle(long delayMillis) {
         return delayMillis > 0 ? process.awaitDelay(delayMillis) : CompletableFuture.allOf();
@@ -257,7 +276,7 @@ final class SimulatedLogClient implements LogService {
                         null);
             }
             int maxRecords = 1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64);
-            SimulatedPartition partition = log.getPartition(request.partition());
+            SimulatedPartition partition = log.getPartition(request.partition()).requireOnline();
             FetchedRecords fetched = partition.readRecords(
                     request.offset(),
                     Math.min(maxRecords, partition.countEpochOffsets(request.offset())),

@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -34,6 +35,7 @@ final class SimulatedPartition {
 
     private final Map<Long, List<Integer>> offsetsByOpenTransaction = new LinkedHashMap<>();
     private int startOffset;
+    private boolean online = true;
 
     record Entry(
             long timestampMillis,
@@ -53,6 +55,21 @@ final class SimulatedPartition {
 
     void setEntry(long offset, Entry entry) {
         entries.set((int) offset, entry);
+    }
+
+    boolean isOnline() {
+        return online;
+    }
+
+    void setOnline(boolean online) {
+        this.online = online;
+    }
+
+    SimulatedPartition requireOnline() {
+        if (!online) {
+            throw new LogException(LogException.Reason.UNAVAILABLE, "the partition has no leader", null);
+        }
+        return this;
     }
 
     OffsetRange getOffsets() {

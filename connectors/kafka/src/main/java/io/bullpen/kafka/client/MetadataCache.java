@@ -166,6 +166,12 @@ public final class MetadataCache {
         return List.copyOf(fetchMetadata(getAnyBroker(), topics).topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
     }
 
+    /** Returns false if the loaded {@code partition} is offline. */
+    public boolean hasLeader(LogPartition partition) {
+        PartitionLeader leader = leaders.get(partition);
+        return leader != null && !leader.broker().isEmpty();
+    }
+
     /** Returns a loaded leader, or throws a {@link RetriableException} if there is none. */
     public PartitionLeader getLeader(LogPartition partition) {
         PartitionLeader leader = leaders.get(partition);

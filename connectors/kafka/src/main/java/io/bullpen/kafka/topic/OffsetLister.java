@@ -1,5 +1,7 @@
 package io.bullpen.kafka.topic;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -32,6 +34,37 @@ public record OffsetLister(BrokerSession session, String topic) {
     /** Makes one attempt to list the offsets of the loaded {@code partitions}, in their order. */
     public static List<OffsetRange> listConfirmedRanges(BrokerSession session, List<LogPartition> partitions) {
         confirmLeaders(session, partitions);
+        return listLoadedRanges(session, partitions);
+    }
+
+    /** Lists the partitions that have a leader, on the session's thread. */
+    public Map<Integer, OffsetRange> listAvailableRanges() {
+        return session.callWithRetries(() -> {
+            List<LogPartition> partitions = loadAvailablePartitions();
+            List<OffsetRange> ranges = listLoadedRanges(session, partitions);
+            return IntStream.range(0, partitions.size()).boxed()
+                    .collect(Collectors.toMap(index -> partitions.get(index).index(), ranges::get));
+        });
+    }
+
+    /** Searches the partitions that have a leader, on the session's thread. */
+    public Map<Integer, Long> findAvailableOffsets(long timestampMillis) {
+        return session.callWithRetries(() -> listOffsets(session, loadAvailablePartitions(), Math.max(0, timestampMillis)).entrySet().stream()
+                .collect(Collectors.toMap(found -> found.getKey().index(), found -> replaceUnknownOffset(found.getValue()))));
+    }
+
+    private List<LogPartition> loadAvailablePartitions() {
+        List<LogPartition> partitions = loadPartitions().stream().filter(session.getMetadata()::hasLeader).toList();
+        // A partition whose leader cannot be confirmed must not delay the others either.
+        var _ = session.getMetadata().tryConfirmLeaders(partitions);
+        return partitions;
+    }
+
+    private static long replaceUnknownOffset(long offset) {
+        return offset == ListOffsetsResponse.UNKNOWN_OFFSET ? Long.MAX_VALUE : offset;
+    }
+
+    private static List<OffsetRange> listLoadedRanges(BrokerSession session, List<LogPartition> partitions) {
         // The ends are listed last, so that none is below its start.
         var starts = listOffsets(session, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
         var ends = listOffsets(session, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
@@ -55,7 +88,7 @@ public record OffsetLister(BrokerSession session, String topic) {
                     IsolationLevel.READ_UNCOMMITTED);
             return partitions.stream()
                     .map(partition -> Objects.requireNonNull(offsets.get(partition)))
-                    .map(offset -> offset == ListOffsetsResponse.UNKNOWN_OFFSET ? Long.MAX_VALUE : offset)
+                    .map(OffsetLister::replaceUnknownOffset)
                     .toList();
         });
     }

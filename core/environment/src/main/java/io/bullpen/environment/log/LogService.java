@@ -35,6 +35,12 @@ public interface LogService extends AutoCloseable {
      */
     CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis);
 
+    /** Is {@link #listOffsets}, but omits the partitions without a leader instead of waiting for them. */
+    CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic);
+
+    /** Is {@link #findOffsets} for one timestamp, and omits partitions as {@link #listAvailableOffsets} does. */
+    CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis);
+
     /** Deletes the records below {@code offset}. */
     CompletableFuture<Void> deleteRecords(LogPartition partition, long offset);
 

@@ -43,6 +43,16 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
+ return routeCall(topic, LogService::listAvailableOffsets);
+}
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
+ return routeCall(topic, (log, name) -> log.findAvailableOffsets(name, timestampMillis));
+}
+
+    @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
         return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
     }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.archive;
 
+import java.util.Objects;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.FetchedRecords;
@@ -42,13 +43,13 @@ public record StreamCopier(
         if (pending.isEmpty() || writer.isFull()) {
             return CompletableFuture.completedFuture(false);
         }
-        return log.listOffsets(stream.table().topic()).thenCompose(retained -> {
+        return log.listAvailableOffsets(stream.table().topic()).thenCompose(retained -> {
             List<Request> requests = pending.stream()
-                    .filter(range -> range.partition() < retained.size())
+                    .filter(range -> retained.containsKey(range.partition()))
                     .map(range ->
-                            createRequest(range, retained.get(range.partition()).start(), pending.size()))
+                            createRequest(range, Objects.requireNonNull(retained.get(range.partition())).start(), pending.size()))
                     .filter(request -> request.fetch().offset()
-                            != retained.get(request.getIndex()).end())
+                            != Objects.requireNonNull(retained.get(request.getIndex())).end())
                     .toList();
             return copyGroups(requests, PARTITIONS_PER_FETCH);
         });

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.checkpoint;
 
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -53,7 +54,7 @@ public final class CheckpointStore {
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
 
-    private record QueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints) {}
+    private record QueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints, Map<Integer, ReadPosition> readPositions) {}
 
     public CheckpointStore(
             TaskAssignment task,
@@ -79,8 +80,8 @@ public final class CheckpointStore {
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
-    public void addQueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints) {
-        queryStates.add(new QueryState(queryId, position, contents, replayPoints));
+    public void addQueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints, Map<Integer, ReadPosition> readPositions) {
+        queryStates.add(new QueryState(queryId, position, contents, replayPoints, readPositions));
     }
 
     /** Forgets the state of the queries that another generation has stored, before its checkpoint at {@code checkpoint}. */
@@ -155,7 +156,7 @@ public final class CheckpointStore {
                                     task.id().index(),
                                     task.getTaskCount(),
                                     file,
-                                    state.replayPoints());
+                                    state.replayPoints(), state.readPositions());
                             return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
                         },
                         scope);

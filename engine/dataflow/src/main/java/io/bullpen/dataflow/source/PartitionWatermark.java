@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.dataflow.protocol.MissingData;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.catalog.RequiredWatermark;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.RecordCursor;
@@ -15,6 +19,7 @@ import java.util.Queue;
  */
 public final class PartitionWatermark {
     private final String table;
+    private final String topic;
     private final int partition;
     private final long latenessNanos;
     private final ArrivalCheck arrivalCheck;
@@ -23,10 +28,12 @@ public final class PartitionWatermark {
     private List<SourcePoint> knownAdvances = List.of();
     private long nextAdvanceOffset = Long.MAX_VALUE;
     private long watermarkNanos;
+    private @Nullable SourcePoint requiredPoint;
 
     /** {@link #setCatalog} and {@link #setClock} must precede the first record. */
     public PartitionWatermark(StreamTable table, int partition, long watermarkNanos) {
         this.table = table.name();
+        topic = table.topic();
         this.partition = partition;
         this.watermarkNanos = watermarkNanos;
         latenessNanos = table.latenessNanos();
@@ -51,6 +58,15 @@ public final class PartitionWatermark {
         knownAdvances = advances;
     }
 
+    /** Takes the {@link RequiredWatermark} of the dataflow that reads this partition. */
+    void setRequirement(Catalog catalog, int dataflowId) {
+        requiredPoint = catalog.getStream(table).requiredWatermarks().stream()
+                .filter(required -> required.dataflowId() == dataflowId && required.point().partition() == partition)
+                .map(RequiredWatermark::point)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Takes a wall-clock time at which the next records already existed. */
     public void setClock(long nowNanos) {
         arrivalCheck.setClock(nowNanos);
@@ -59,6 +75,9 @@ public final class PartitionWatermark {
     /** Applies the recorded advances that precede the record at {@code offset}. */
     public void applyAdvances(long offset) {
         while (nextAdvanceOffset <= offset) {
+            if (requiredPoint != null && nextAdvanceOffset >= requiredPoint.offset() && watermarkNanos < requiredPoint.watermarkNanos()) {
+                throw MissingData.createTruncationFailure(new LogPartition(topic, partition), requiredPoint.offset());
+            }
             raiseWatermark(pendingAdvances.remove().watermarkNanos());
             updateNextAdvanceOffset();
         }

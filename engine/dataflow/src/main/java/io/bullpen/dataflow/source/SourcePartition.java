@@ -82,7 +82,8 @@ final class SourcePartition {
         counts = counts.plus(fetchedCounts);
     }
 
-    void onCatalog(Catalog catalog) {
+    void onCatalog(Catalog catalog, int dataflowId) {
+watermark.setRequirement(catalog, dataflowId);
         watermark.setCatalog(catalog);
         watermark.applyAdvances(nextOffset);
         awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import java.util.stream.Collectors;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -146,7 +147,7 @@ public final class SourceReader {
     void onCatalog(Catalog catalog) {
         catalogVersion = catalog.version();
         sideOutputs.onCatalog(catalog);
-        partitions.forEach(partition -> partition.onCatalog(catalog));
+        partitions.forEach(partition -> partition.onCatalog(catalog, task.id().dataflowId()));
         SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
         if (!history.equals(classifier.getHistory())) {
             classifier.setHistory(history);
@@ -177,6 +178,11 @@ public final class SourceReader {
         return input.qualifyPoints(partitions.stream()
                 .map(partition -> partition.advanceReplayPoint(released))
                 .toList());
+    }
+
+    Map<Integer, ReadPosition> collectReadPositions() {
+        return partitions.stream()
+                .collect(Collectors.toMap(partition -> input.toPartitionId(partition.getIndex()), SourcePartition::getReadPosition));
     }
 
     boolean hasPartitions() {

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.source;
 
+import java.util.Map;
+import io.bullpen.environment.log.ReadPosition;
+import java.util.TreeMap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
@@ -67,6 +70,13 @@ public final class SourceReaders {
         return readers.stream()
                 .flatMap(reader -> reader.advanceReplayPoints(released).stream())
                 .toList();
+    }
+
+    /** Returns how far each partition has been read, by partition ID. */
+    public Map<Integer, ReadPosition> collectReadPositions() {
+        Map<Integer, ReadPosition> positions = new TreeMap<>();
+        readers.forEach(reader -> positions.putAll(reader.collectReadPositions()));
+        return positions;
     }
 
     /** Checks the source against what the generation before a takeover has read. The sink must have taken over. */

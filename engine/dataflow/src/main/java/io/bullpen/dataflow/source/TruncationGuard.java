@@ -33,9 +33,7 @@ final class TruncationGuard {
         this.topic = topic;
         input.selectValues(recovery.readPositions())
                 .forEach((partition, read) -> lastEpochsByPartition.put(partition, read.leaderEpoch()));
-        committed = recovery.outputs().positions().stream()
-                .filter(position -> position.isAbove(recovery.checkpoint().position()))
-                .reduce(Position.BEGINNING, Position::max);
+        committed = recovery.findReplayEnd();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -41,6 +42,7 @@ public final class GraphSwitcher {
     private final Scope scope;
     private final PageStore pages;
     private final CheckpointStore store;
+    private final SourceReaders readers;
 
     /** Each restores state files that have been read into the next graph. */
     private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
@@ -57,12 +59,13 @@ public final class GraphSwitcher {
     }
 
     public GraphSwitcher(
-            TaskAssignment task, PlanCache planCache, Scope scope, PageStore pages, CheckpointStore store) {
+            TaskAssignment task, PlanCache planCache, Scope scope, PageStore pages, CheckpointStore store, SourceReaders readers) {
         this.task = task;
         this.planCache = planCache;
         this.scope = scope;
         this.pages = pages;
         this.store = store;
+this.readers = readers;
     }
 
     void addState(List<StoredState> filesByTask) {
@@ -147,7 +150,7 @@ public final class GraphSwitcher {
                 .toList();
         if (!suspended.isEmpty()) {
             suspended.forEach(query -> store.addQueryState(
-                    query.id(), start, complete.writeQueryState(StateReuse.listStateIds(query)), replayPoints));
+                    query.id(), start, complete.writeQueryState(StateReuse.listStateIds(query)), replayPoints, readers.collectReadPositions()));
             replaceGraph(catalog, catalog.listRunningQueries(task.id().dataflowId(), timeNanos), timeNanos);
         }
     }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import java.util.Objects;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -45,13 +46,13 @@ final class RetentionMonitor implements AutoCloseable {
     private long retentionMillis = -1;
     private long retentionBytes = -1;
     /** By partition, the first offset whose timestamp is not expiring. Kafka deletes no record before its predecessors. */
-    private List<Long> recentOffsets = List.of();
-    /** The offsets that are expiring by the time since they were listed, which does not depend on this node's wall clock. */
-    private List<OffsetRange> agedOffsets = List.of();
+    private final Map<Integer, Long> recentOffsets = new HashMap<>();
+    /** The ends of the offsets that are expiring by the time since they were listed, which does not depend on this node's wall clock. */
+    private final Map<Integer, Long> agedOffsets = new HashMap<>();
 
     private long nextPollMillis = Long.MIN_VALUE;
 
-    private record Listing(long elapsedMillis, List<OffsetRange> offsets) {}
+    private record Listing(long elapsedMillis, Map<Integer, OffsetRange> offsets) {}
 
     RetentionMonitor(LogService log, Scope term, String topic) {
         this.log = log;
@@ -62,10 +63,8 @@ final class RetentionMonitor implements AutoCloseable {
     /** Returns the offset below which the records of {@code partition} are expiring. */
     long findExpiringEnd(int partition) {
         return LongStream.of(
-                        partition < recentOffsets.size() ? recentOffsets.get(partition) : 0,
-                        partition < agedOffsets.size()
-                                ? agedOffsets.get(partition).end()
-                                : 0,
+                        recentOffsets.getOrDefault(partition, 0L),
+                        agedOffsets.getOrDefault(partition, 0L),
                         retentionBytes < 0 ? 0 : getSize(partition).findOffsetBefore(retentionBytes / 2))
                 .reduce(0, Math::max);
     }
@@ -106,12 +105,12 @@ final class RetentionMonitor implements AutoCloseable {
         if (retentionMillis < 0 && retentionBytes < 0) {
             return CompletableFuture.allOf();
         }
-        return log.listOffsets(topic)
+        return log.listAvailableOffsets(topic)
                 .thenComposeAsync(
                         retained -> CompletableFuture.allOf(measureAges(retained), measureSizes(retained)), term);
     }
 
-    private CompletableFuture<Void> measureAges(List<OffsetRange> retained) {
+    private CompletableFuture<Void> measureAges(Map<Integer, OffsetRange> retained) {
         if (retentionMillis < 0) {
             return CompletableFuture.allOf();
         }
@@ -122,27 +121,23 @@ final class RetentionMonitor implements AutoCloseable {
             listings.addLast(new Listing(nowMillis, retained));
         }
         while (!listings.isEmpty() && nowMillis - listings.getFirst().elapsedMillis() >= ageMillis) {
-            agedOffsets = listings.removeFirst().offsets();
+            listings.removeFirst().offsets().forEach((index, range) -> agedOffsets.put(index, range.end()));
         }
-        return log.findOffsets(topic, Collections.nCopies(retained.size(), term.getEpochMillis() - ageMillis))
+        return log.findAvailableOffsets(topic, term.getEpochMillis() - ageMillis)
                 .thenAcceptAsync(
-                        found -> recentOffsets = IntStream.range(0, found.size())
-                                .mapToObj(index -> Math.min(
-                                        found.get(index), retained.get(index).end()))
-                                .toList(),
+                        found -> retained.forEach((index, range) -> recentOffsets.put(index, Math.min(found.getOrDefault(index, 0L), range.end()))),
                         term);
     }
 
     /** Takes the first batches that each partition has received since the last poll as typical of all of them. */
-    private CompletableFuture<Void> measureSizes(List<OffsetRange> retained) {
+    private CompletableFuture<Void> measureSizes(Map<Integer, OffsetRange> retained) {
         List<PartitionFetch> requests = new ArrayList<>();
-        for (int index = 0; retentionBytes >= 0 && index < retained.size(); index++) {
-            OffsetRange added = getSize(index).findUnmeasuredOffsets(retained.get(index));
-            if (added.start() < added.end()) {
-                requests.add(new PartitionFetch(new LogPartition(topic, index), null, added.start(), SIZE_SAMPLE_BYTES)
-                        .withUncommitted());
+        retained.forEach((index, range) -> {
+            OffsetRange added = getSize(index).findUnmeasuredOffsets(range);
+            if (retentionBytes >= 0 && added.start() < added.end()) {
+                requests.add(new PartitionFetch(new LogPartition(topic, index), null, added.start(), SIZE_SAMPLE_BYTES).withUncommitted());
             }
-        }
+        });
         if (requests.isEmpty()) {
             return CompletableFuture.allOf();
         }
@@ -153,7 +148,7 @@ final class RetentionMonitor implements AutoCloseable {
         return reader.fetch(requests, 0).thenAcceptAsync(results -> addSizes(requests, results, retained), term);
     }
 
-    private void addSizes(List<PartitionFetch> requests, List<FetchedRecords> results, List<OffsetRange> retained) {
+    private void addSizes(List<PartitionFetch> requests, List<FetchedRecords> results, Map<Integer, OffsetRange> retained) {
         for (int index = 0; index < requests.size(); index++) {
             FetchedRecords fetched = results.get(index);
             int partition = requests.get(index).partition().index();
@@ -164,7 +159,7 @@ final class RetentionMonitor implements AutoCloseable {
                         .addOffsets(
                                 new OffsetRange(
                                         requests.get(index).offset(),
-                                        retained.get(partition).end()),
+                                        Objects.requireNonNull(retained.get(partition)).end()),
                                 (double) fetched.countStoredBytes() / offsetCount,
                                 retentionBytes);
             }

@@ -182,11 +182,11 @@ public final class SourceArchiver {
                             .isPresent()) {
                 return CompletableFuture.completedFuture(Map.of());
             }
-            return log.listOffsets(stream.table().topic()).thenApply(retained -> {
+            return log.listAvailableOffsets(stream.table().topic()).thenApply(retained -> {
                 Map<Integer, Long> ends = partitions.stream()
-                        .filter(index -> index < retained.size())
+                        .filter(retained::containsKey)
                         .collect(Collectors.toMap(
-                                index -> index, index -> retained.get(index).end()));
+                                index -> index, index -> Objects.requireNonNull(retained.get(index)).end()));
                 long offsetCount = ends.entrySet().stream()
                         .mapToLong(
                                 end -> end.getValue() - starts.get(end.getKey()).offset())

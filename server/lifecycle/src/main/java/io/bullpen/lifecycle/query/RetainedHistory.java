@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.environment.log.RemoteTopic;
+import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -27,7 +29,24 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
         var mark = new ReplayMark(
                 origin.dataflowId(), timeNanos, saved.checkpoint().replayPoints());
         return Dataflows.collectPoints(
-                origin.query().plan(), input -> selectPoints(input, List.of(input.selectMark(mark)), timeNanos));
+                origin.query().plan(), input -> selectPoints(input, List.of(input.selectMark(mark)), timeNanos)
+                        .thenCompose(points -> checkNotTruncated(input, saved).thenApply(_ -> points)));
+    }
+
+    private CompletableFuture<Void> checkNotTruncated(DataflowInput input, SavedState saved) {
+        StreamEntry stream = context.catalog().getStream(input.table());
+        String topic = stream.table().topic();
+        return context.log().listOffsets(topic)
+                .thenCompose(offsets -> new SourceLoss(context.log(), context.executor(), stream)
+                        .checkTruncated(input.selectValues(saved.readPositions()), offsets))
+                .thenAccept(truncated -> {
+                    if (truncated) {
+                        throw new QueryException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "truncation has removed records of topic \"%s\" that query \"%s\" has read; %s"
+                                        .formatted(RemoteTopic.extractName(topic), origin.query().name(), remedy));
+                    }
+                });
     }
 
     CompletableFuture<List<SourcePoint>> findPointsAt(long startNanos) {

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -111,6 +112,6 @@ class DataflowMergeTest extends CatchUpFixture {
 
     private static PositionLog.SavedPart createPart(int generation, int task, int taskCount) {
         var file = new Checkpoint.StateFile(generation + "." + task, task, new OffsetRange(0, 1), 1);
-        return new PositionLog.SavedPart(generation, task, taskCount, file, List.of());
+        return new PositionLog.SavedPart(generation, task, taskCount, file, List.of(), Map.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.environment.log.LogPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +70,17 @@ class QuerySuspensionTest extends ClusterFixture {
         expireEvents((int) endOffset);
 
         assertThatThrownBy(() -> execute(RESUME)).hasMessageContaining("RESUME WITH ('start' = 'latest')");
+    }
+
+    @Test
+    void refusesToResumeAfterTheRecordsInItsStateWereTruncated() {
+        suspendQuery(TOTALS);
+        runFeed(4000);
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(new LogPartition("events", 0), 30);
+        runFeed(40_000);
+
+        assertThatThrownBy(() -> execute(RESUME)).hasMessageContainingAll("truncation", "RESUME WITH ('start' = 'latest')");
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.dataflow.archive.ArchiveWriter;
+import java.util.ArrayList;
+import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.environment.log.LogService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +17,8 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.StoredBatch;
 import java.time.Duration;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -268,6 +274,54 @@ class RetentionTest extends ClusterFixture {
         runFeed(15_000);
 
         assertNothingIsLost();
+    }
+
+    @Test
+    void keepsTheRecordsOfAPartitionWhileAnotherHasNoLeader() {
+        log.enforceRetention("events", 30_000, -1);
+        simulator.runFor(10_000);
+        LogPartition offline = new LogPartition("events", 1);
+        log.setOnline(offline, false);
+        for (int second = 0; second < 50; second++) {
+            appendEvent(0, 0);
+            simulator.runFor(1000);
+        }
+        log.setOnline(offline, true);
+        restartNodes();
+        runFeed(20_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void repairsASplitTransactionBeforeItOpensTheArchive() {
+        List<String> calls = new ArrayList<>();
+        var recorder = (LogService) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LogService.class}, (_, method, arguments) -> {
+                    calls.add(method.getName() + Arrays.toString(arguments));
+                    return method.invoke(client, arguments);
+                });
+
+        simulator.awaitResult(ArchiveWriter.open(recorder, createArchive(), Runnable::run)).close();
+
+        assertThat(calls).startsWith("fenceWriters[[copies], [copies]]", "openWriter[copies]");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K1", message = "but was: \"failed\"")
+    void keepsTheRecordsThatExpireWhileNoCoordinatorRuns() {
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator").kill();
+        simulator.runFor(40_000);
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    private ArchiveTopic createArchive() {
+        log.ensureTopic("copies", ArchiveTopic.PARTITION_COUNT);
+        return new ArchiveTopic("copies");
     }
 
     private void appendBid() {

@@ -137,6 +137,24 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
+    void keepsTheRecordsOfASideOutputPassWhileNoWorkerRuns() {
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runBothFeeds(3000);
+        log.enforceRetention("events", 40_000, -1);
+        cluster.getProcess("worker").kill();
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
+        appendEvent(0, 60_000);
+        runFeed(50_000);
+        cluster.startWorker("worker", 2);
+        runFeed(15_000);
+
+        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
+        assertThat(getCatalog().gaps()).isEmpty();
+    }
+
+    @Test
     void recordsNoMarkAgainThatALaterOneHasSuperseded() {
         execute("CREATE QUERY totals WITH ('start' = '2027-01-07 23:00:00') AS " + TOTALS);
         runBothFeeds(15_000);

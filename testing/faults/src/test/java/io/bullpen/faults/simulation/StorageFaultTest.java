@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,6 +106,23 @@ class StorageFaultTest extends ClusterFixture {
         log.truncateRecords(partition, 65);
         appendEvent(partition.index(), 1500);
         runFeed(1000);
+
+        assertRecoveryFails("source records are no longer available", partition + " was truncated at offset 65");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsWhenTheWatermarkOfATruncatedPartitionIsAdvanced(boolean workerRuns) {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(3000);
+        LogPartition partition = new LogPartition("events", 1 - findWriterTask());
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(partition, 65);
+        if (workerRuns) {
+            cluster.restartNode("worker");
+        }
+        simulator.runFor(10_000);
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:15'");
 
         assertRecoveryFails("source records are no longer available", partition + " was truncated at offset 65");
     }
