@@ -240,13 +240,17 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
- return callOnIdleSession("list the offsets of topic \"%s\"".formatted(topic), session -> new OffsetLister(session, topic).listAvailableRanges());
-}
+        return callOnIdleSession(
+                "list the offsets of topic \"%s\"".formatted(topic),
+                session -> new OffsetLister(session, topic).listAvailableRanges());
+    }
 
     @Override
     public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
- return callOnIdleSession("search the timestamps of topic \"%s\"".formatted(topic), session -> new OffsetLister(session, topic).findAvailableOffsets(timestampMillis));
-}
+        return callOnIdleSession(
+                "search the timestamps of topic \"%s\"".formatted(topic),
+                session -> new OffsetLister(session, topic).findAvailableOffsets(timestampMillis));
+    }
 
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {

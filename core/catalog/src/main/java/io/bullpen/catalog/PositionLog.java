@@ -76,7 +76,9 @@ public final class PositionLog {
             @Stored("taskCount") int taskCount,
             @Stored("file") Checkpoint.StateFile file,
             @Stored("replayPoints") List<SourcePoint> replayPoints,
-            @Stored(value = "readPositions", defaultJson = "{}") Map<Integer, ReadPosition> readPositions)
+
+            @Stored(value = "readPositions", defaultJson = "{}")
+            Map<Integer, ReadPosition> readPositions)
             implements Progress {}
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
@@ -144,7 +146,8 @@ public final class PositionLog {
                             List.of()),
                     parts.stream()
                             .flatMap(part -> part.readPositions().entrySet().stream())
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ReadPosition::max, TreeMap::new)));
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey, Map.Entry::getValue, ReadPosition::max, TreeMap::new)));
         });
     }
 

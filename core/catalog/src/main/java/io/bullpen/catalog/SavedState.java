@@ -1,8 +1,8 @@
 package io.bullpen.catalog;
 
-import java.util.Map;
-import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.data.Stored;
+import io.bullpen.environment.log.ReadPosition;
+import java.util.Map;
 
 /**
  * The state of query {@code queryId} at its suspension. Queries and dataflows share one range of IDs, so the files of
@@ -13,4 +13,4 @@ import io.bullpen.data.Stored;
 public record SavedState(
         @Stored("queryId") int queryId,
         @Stored("checkpoint") Checkpoint checkpoint,
-@Stored(value = "readPositions", defaultJson = "{}") Map<Integer, ReadPosition> readPositions) {}
+        @Stored(value = "readPositions", defaultJson = "{}") Map<Integer, ReadPosition> readPositions) {}

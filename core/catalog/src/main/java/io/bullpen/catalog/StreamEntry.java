@@ -36,7 +36,8 @@ public record StreamEntry(
         @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
         SchemaHistory schemaHistory,
 
-@Stored(value = "requiredWatermarks", defaultJson = "[]") List<RequiredWatermark> requiredWatermarks)
+        @Stored(value = "requiredWatermarks", defaultJson = "[]")
+        List<RequiredWatermark> requiredWatermarks)
         implements CatalogChange {
 
     /** Creates an entry with the default timing and without marks. */
@@ -55,7 +56,8 @@ public record StreamEntry(
                 committedSideOutputs,
                 List.of(),
                 List.of(),
-                SchemaHistory.EMPTY, List.of());
+                SchemaHistory.EMPTY,
+                List.of());
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -130,7 +132,10 @@ public record StreamEntry(
                 .toList();
         List<SourcePoint> all =
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
-        return copyWith(copy -> { copy.advances = all; copy.requiredWatermarks = required; });
+        return copyWith(copy -> {
+            copy.advances = all;
+            copy.requiredWatermarks = required;
+        });
     }
 
     /** Returns false if a later mark at or below {@code startOffsets} has superseded {@code mark}. */
@@ -173,7 +178,8 @@ public record StreamEntry(
                 copy.committedSideOutputs,
                 copy.marks,
                 copy.arrivalBounds,
-                copy.schemaHistory, copy.requiredWatermarks);
+                copy.schemaHistory,
+                copy.requiredWatermarks);
     }
 
     /** The components that can change. */
@@ -186,6 +192,6 @@ public record StreamEntry(
         List<ReplayMark> marks = marks();
         List<ArrivalBound> arrivalBounds = arrivalBounds();
         SchemaHistory schemaHistory = schemaHistory();
-List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
+        List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
     }
 }

@@ -59,13 +59,13 @@ final class DryRunLog implements LogService {
 
     @Override
     public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
- return log.listAvailableOffsets(topic);
-}
+        return log.listAvailableOffsets(topic);
+    }
 
     @Override
     public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
- return log.findAvailableOffsets(topic, timestampMillis);
-}
+        return log.findAvailableOffsets(topic, timestampMillis);
+    }
 
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {

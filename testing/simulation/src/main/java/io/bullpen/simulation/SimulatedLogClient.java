@@ -1,7 +1,5 @@
 package io.bullpen.simulation;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -20,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One process's connection to a {@link SimulatedLog}. Each request and each response takes a random time. */
@@ -79,18 +79,19 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
- return mapOnlinePartitions(topic, SimulatedPartition::getOffsets);
-}
+        return mapOnlinePartitions(topic, SimulatedPartition::getOffsets);
+    }
 
     @Override
     public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
- return mapOnlinePartitions(topic, partition -> partition.findOffset(timestampMillis));
-}
+        return mapOnlinePartitions(topic, partition -> partition.findOffset(timestampMillis));
+    }
 
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
         return sendRequest(() -> IntStream.range(0, timestampsMillis.size())
-                .mapToObj(index -> log.getPartitions(topic).get(index).requireOnline().findOffset(timestampsMillis.get(index)))
+                .mapToObj(index ->
+                        log.getPartitions(topic).get(index).requireOnline().findOffset(timestampsMillis.get(index)))
                 .toList());
     }
 
@@ -141,10 +142,13 @@ final class SimulatedLogClient implements LogService {
     @Override
     public void close() {}
 
-    private <T> CompletableFuture<Map<Integer, T>> mapOnlinePartitions(String topic, Function<SimulatedPartition, T> request) {
+    private <T> CompletableFuture<Map<Integer, T>> mapOnlinePartitions(
+            String topic, Function<SimulatedPartition, T> request) {
         return sendRequest(() -> {
             List<SimulatedPartition> partitions = log.getPartitions(topic);
-            return partitions.stream().filter(SimulatedPartition::isOnline).collect(Collectors.toMap(partitions::indexOf, request));
+            return partitions.stream()
+                    .filter(SimulatedPartition::isOnline)
+                    .collect(Collectors.toMap(partitions::indexOf, request));
         });
     }
 

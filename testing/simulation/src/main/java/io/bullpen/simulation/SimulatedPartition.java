@@ -1,11 +1,11 @@
 package io.bullpen.simulation;
 
-import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.StoredBatch;

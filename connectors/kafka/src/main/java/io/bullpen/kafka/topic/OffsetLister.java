@@ -1,7 +1,5 @@
 package io.bullpen.kafka.topic;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -42,19 +42,24 @@ public record OffsetLister(BrokerSession session, String topic) {
         return session.callWithRetries(() -> {
             List<LogPartition> partitions = loadAvailablePartitions();
             List<OffsetRange> ranges = listLoadedRanges(session, partitions);
-            return IntStream.range(0, partitions.size()).boxed()
+            return IntStream.range(0, partitions.size())
+                    .boxed()
                     .collect(Collectors.toMap(index -> partitions.get(index).index(), ranges::get));
         });
     }
 
     /** Searches the partitions that have a leader, on the session's thread. */
     public Map<Integer, Long> findAvailableOffsets(long timestampMillis) {
-        return session.callWithRetries(() -> listOffsets(session, loadAvailablePartitions(), Math.max(0, timestampMillis)).entrySet().stream()
-                .collect(Collectors.toMap(found -> found.getKey().index(), found -> replaceUnknownOffset(found.getValue()))));
+        return session.callWithRetries(() ->
+                listOffsets(session, loadAvailablePartitions(), Math.max(0, timestampMillis)).entrySet().stream()
+                        .collect(Collectors.toMap(
+                                found -> found.getKey().index(), found -> replaceUnknownOffset(found.getValue()))));
     }
 
     private List<LogPartition> loadAvailablePartitions() {
-        List<LogPartition> partitions = loadPartitions().stream().filter(session.getMetadata()::hasLeader).toList();
+        List<LogPartition> partitions = loadPartitions().stream()
+                .filter(session.getMetadata()::hasLeader)
+                .toList();
         // A partition whose leader cannot be confirmed must not delay the others either.
         var _ = session.getMetadata().tryConfirmLeaders(partitions);
         return partitions;

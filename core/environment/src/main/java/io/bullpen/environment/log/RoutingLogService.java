@@ -44,13 +44,13 @@ public final class RoutingLogService implements LogService {
 
     @Override
     public CompletableFuture<Map<Integer, OffsetRange>> listAvailableOffsets(String topic) {
- return routeCall(topic, LogService::listAvailableOffsets);
-}
+        return routeCall(topic, LogService::listAvailableOffsets);
+    }
 
     @Override
     public CompletableFuture<Map<Integer, Long>> findAvailableOffsets(String topic, long timestampMillis) {
- return routeCall(topic, (log, name) -> log.findAvailableOffsets(name, timestampMillis));
-}
+        return routeCall(topic, (log, name) -> log.findAvailableOffsets(name, timestampMillis));
+    }
 
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.archive;
 
-import java.util.Objects;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.FetchedRecords;
@@ -13,6 +12,7 @@ import io.bullpen.environment.log.ReadPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,10 +46,14 @@ public record StreamCopier(
         return log.listAvailableOffsets(stream.table().topic()).thenCompose(retained -> {
             List<Request> requests = pending.stream()
                     .filter(range -> retained.containsKey(range.partition()))
-                    .map(range ->
-                            createRequest(range, Objects.requireNonNull(retained.get(range.partition())).start(), pending.size()))
+                    .map(range -> createRequest(
+                            range,
+                            Objects.requireNonNull(retained.get(range.partition()))
+                                    .start(),
+                            pending.size()))
                     .filter(request -> request.fetch().offset()
-                            != Objects.requireNonNull(retained.get(request.getIndex())).end())
+                            != Objects.requireNonNull(retained.get(request.getIndex()))
+                                    .end())
                     .toList();
             return copyGroups(requests, PARTITIONS_PER_FETCH);
         });

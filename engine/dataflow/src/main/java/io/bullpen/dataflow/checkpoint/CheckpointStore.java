@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.checkpoint;
 
-import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -20,6 +19,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,7 +54,12 @@ public final class CheckpointStore {
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
 
-    private record QueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints, Map<Integer, ReadPosition> readPositions) {}
+    private record QueryState(
+            int queryId,
+            Position position,
+            PageList contents,
+            List<SourcePoint> replayPoints,
+            Map<Integer, ReadPosition> readPositions) {}
 
     public CheckpointStore(
             TaskAssignment task,
@@ -80,7 +85,12 @@ public final class CheckpointStore {
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
-    public void addQueryState(int queryId, Position position, PageList contents, List<SourcePoint> replayPoints, Map<Integer, ReadPosition> readPositions) {
+    public void addQueryState(
+            int queryId,
+            Position position,
+            PageList contents,
+            List<SourcePoint> replayPoints,
+            Map<Integer, ReadPosition> readPositions) {
         queryStates.add(new QueryState(queryId, position, contents, replayPoints, readPositions));
     }
 
@@ -156,7 +166,8 @@ public final class CheckpointStore {
                                     task.id().index(),
                                     task.getTaskCount(),
                                     file,
-                                    state.replayPoints(), state.readPositions());
+                                    state.replayPoints(),
+                                    state.readPositions());
                             return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
                         },
                         scope);

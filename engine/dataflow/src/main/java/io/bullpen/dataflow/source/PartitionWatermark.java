@@ -1,17 +1,17 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.environment.log.LogPartition;
-import io.bullpen.dataflow.protocol.MissingData;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.catalog.RequiredWatermark;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.RequiredWatermark;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.dataflow.protocol.MissingData;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watermark of one source partition, and the rules that depend on it or on the catalog. Dataflows, previews and the
@@ -61,7 +61,8 @@ public final class PartitionWatermark {
     /** Takes the {@link RequiredWatermark} of the dataflow that reads this partition. */
     void setRequirement(Catalog catalog, int dataflowId) {
         requiredPoint = catalog.getStream(table).requiredWatermarks().stream()
-                .filter(required -> required.dataflowId() == dataflowId && required.point().partition() == partition)
+                .filter(required ->
+                        required.dataflowId() == dataflowId && required.point().partition() == partition)
                 .map(RequiredWatermark::point)
                 .findFirst()
                 .orElse(null);
@@ -75,7 +76,9 @@ public final class PartitionWatermark {
     /** Applies the recorded advances that precede the record at {@code offset}. */
     public void applyAdvances(long offset) {
         while (nextAdvanceOffset <= offset) {
-            if (requiredPoint != null && nextAdvanceOffset >= requiredPoint.offset() && watermarkNanos < requiredPoint.watermarkNanos()) {
+            if (requiredPoint != null
+                    && nextAdvanceOffset >= requiredPoint.offset()
+                    && watermarkNanos < requiredPoint.watermarkNanos()) {
                 throw MissingData.createTruncationFailure(new LogPartition(topic, partition), requiredPoint.offset());
             }
             raiseWatermark(pendingAdvances.remove().watermarkNanos());

@@ -83,7 +83,7 @@ final class SourcePartition {
     }
 
     void onCatalog(Catalog catalog, int dataflowId) {
-watermark.setRequirement(catalog, dataflowId);
+        watermark.setRequirement(catalog, dataflowId);
         watermark.setCatalog(catalog);
         watermark.applyAdvances(nextOffset);
         awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());

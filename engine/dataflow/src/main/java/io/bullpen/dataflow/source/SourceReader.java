@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import java.util.stream.Collectors;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a task's partitions of one stream as its steps need them, and passes the records to a {@link RecordConsumer}. */
@@ -182,7 +182,8 @@ public final class SourceReader {
 
     Map<Integer, ReadPosition> collectReadPositions() {
         return partitions.stream()
-                .collect(Collectors.toMap(partition -> input.toPartitionId(partition.getIndex()), SourcePartition::getReadPosition));
+                .collect(Collectors.toMap(
+                        partition -> input.toPartitionId(partition.getIndex()), SourcePartition::getReadPosition));
     }
 
     boolean hasPartitions() {

@@ -1,16 +1,16 @@
 package io.bullpen.dataflow.source;
 
-import java.util.Map;
-import io.bullpen.environment.log.ReadPosition;
-import java.util.TreeMap;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.runtime.Step;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A task's readers, one for each stream. Each has its own buffer and stops fetching when that holds the rows of two steps,

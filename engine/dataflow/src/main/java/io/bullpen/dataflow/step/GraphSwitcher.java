@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -17,6 +16,7 @@ import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -59,13 +59,18 @@ public final class GraphSwitcher {
     }
 
     public GraphSwitcher(
-            TaskAssignment task, PlanCache planCache, Scope scope, PageStore pages, CheckpointStore store, SourceReaders readers) {
+            TaskAssignment task,
+            PlanCache planCache,
+            Scope scope,
+            PageStore pages,
+            CheckpointStore store,
+            SourceReaders readers) {
         this.task = task;
         this.planCache = planCache;
         this.scope = scope;
         this.pages = pages;
         this.store = store;
-this.readers = readers;
+        this.readers = readers;
     }
 
     void addState(List<StoredState> filesByTask) {
@@ -150,7 +155,11 @@ this.readers = readers;
                 .toList();
         if (!suspended.isEmpty()) {
             suspended.forEach(query -> store.addQueryState(
-                    query.id(), start, complete.writeQueryState(StateReuse.listStateIds(query)), replayPoints, readers.collectReadPositions()));
+                    query.id(),
+                    start,
+                    complete.writeQueryState(StateReuse.listStateIds(query)),
+                    replayPoints,
+                    readers.collectReadPositions()));
             replaceGraph(catalog, catalog.listRunningQueries(task.id().dataflowId(), timeNanos), timeNanos);
         }
     }

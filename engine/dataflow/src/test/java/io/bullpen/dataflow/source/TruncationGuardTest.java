@@ -1,20 +1,21 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.catalog.Checkpoint;
-import io.bullpen.catalog.DataflowInput;
-import io.bullpen.environment.log.FetchedRecords;
-import io.bullpen.catalog.Generation;
-import java.util.List;
-import java.util.Map;
-import io.bullpen.catalog.OutputPositions;
-import io.bullpen.data.Position;
-import io.bullpen.environment.log.ReadPosition;
-import io.bullpen.catalog.RowCounts;
-import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.catalog.SourcePoint;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.plan.table.SchemaHistory;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** Output is committed up to time 100, and epoch 0 is stored. Epoch 1 begins at offset 20, whose watermark is 50. */
 class TruncationGuardTest {
@@ -26,12 +27,14 @@ class TruncationGuardTest {
         var unrecorded = new SchemaHistory(SchemaHistory.EMPTY.schemas(), List.of(), List.of(), null, null);
 
         assertThat(createGuard().admitFetch(EPOCH_START, FETCHED, unrecorded)).isTrue();
-        assertThat(createGuard().admitFetch(EPOCH_START, FETCHED, SchemaHistory.ofLegacyEnd(List.of(30L)))).isTrue();
+        assertThat(createGuard().admitFetch(EPOCH_START, FETCHED, SchemaHistory.ofLegacyEnd(List.of(30L))))
+                .isTrue();
     }
 
     @Test
     void refusesAnUnstoredEpochAboveTheRecordsOfTheFirstRelease() {
-        assertThatThrownBy(() -> createGuard().admitFetch(EPOCH_START, FETCHED, SchemaHistory.ofLegacyEnd(List.of(20L))))
+        assertThatThrownBy(
+                        () -> createGuard().admitFetch(EPOCH_START, FETCHED, SchemaHistory.ofLegacyEnd(List.of(20L))))
                 .hasMessageContaining("truncated at offset 20");
     }
 

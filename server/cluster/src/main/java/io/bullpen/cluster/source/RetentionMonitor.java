@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.Objects;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -12,13 +11,12 @@ import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,7 +123,8 @@ final class RetentionMonitor implements AutoCloseable {
         }
         return log.findAvailableOffsets(topic, term.getEpochMillis() - ageMillis)
                 .thenAcceptAsync(
-                        found -> retained.forEach((index, range) -> recentOffsets.put(index, Math.min(found.getOrDefault(index, 0L), range.end()))),
+                        found -> retained.forEach((index, range) ->
+                                recentOffsets.put(index, Math.min(found.getOrDefault(index, 0L), range.end()))),
                         term);
     }
 
@@ -135,7 +134,8 @@ final class RetentionMonitor implements AutoCloseable {
         retained.forEach((index, range) -> {
             OffsetRange added = getSize(index).findUnmeasuredOffsets(range);
             if (retentionBytes >= 0 && added.start() < added.end()) {
-                requests.add(new PartitionFetch(new LogPartition(topic, index), null, added.start(), SIZE_SAMPLE_BYTES).withUncommitted());
+                requests.add(new PartitionFetch(new LogPartition(topic, index), null, added.start(), SIZE_SAMPLE_BYTES)
+                        .withUncommitted());
             }
         });
         if (requests.isEmpty()) {
@@ -148,7 +148,8 @@ final class RetentionMonitor implements AutoCloseable {
         return reader.fetch(requests, 0).thenAcceptAsync(results -> addSizes(requests, results, retained), term);
     }
 
-    private void addSizes(List<PartitionFetch> requests, List<FetchedRecords> results, Map<Integer, OffsetRange> retained) {
+    private void addSizes(
+            List<PartitionFetch> requests, List<FetchedRecords> results, Map<Integer, OffsetRange> retained) {
         for (int index = 0; index < requests.size(); index++) {
             FetchedRecords fetched = results.get(index);
             int partition = requests.get(index).partition().index();
@@ -159,7 +160,8 @@ final class RetentionMonitor implements AutoCloseable {
                         .addOffsets(
                                 new OffsetRange(
                                         requests.get(index).offset(),
-                                        Objects.requireNonNull(retained.get(partition)).end()),
+                                        Objects.requireNonNull(retained.get(partition))
+                                                .end()),
                                 (double) fetched.countStoredBytes() / offsetCount,
                                 retentionBytes);
             }

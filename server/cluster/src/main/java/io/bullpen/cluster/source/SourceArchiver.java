@@ -186,7 +186,9 @@ public final class SourceArchiver {
                 Map<Integer, Long> ends = partitions.stream()
                         .filter(retained::containsKey)
                         .collect(Collectors.toMap(
-                                index -> index, index -> Objects.requireNonNull(retained.get(index)).end()));
+                                index -> index,
+                                index -> Objects.requireNonNull(retained.get(index))
+                                        .end()));
                 long offsetCount = ends.entrySet().stream()
                         .mapToLong(
                                 end -> end.getValue() - starts.get(end.getKey()).offset())

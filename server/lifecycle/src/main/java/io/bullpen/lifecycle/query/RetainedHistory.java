@@ -1,7 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.environment.log.RemoteTopic;
-import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -10,6 +8,8 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.RemoteTopic;
+import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
@@ -29,14 +29,16 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
         var mark = new ReplayMark(
                 origin.dataflowId(), timeNanos, saved.checkpoint().replayPoints());
         return Dataflows.collectPoints(
-                origin.query().plan(), input -> selectPoints(input, List.of(input.selectMark(mark)), timeNanos)
+                origin.query().plan(),
+                input -> selectPoints(input, List.of(input.selectMark(mark)), timeNanos)
                         .thenCompose(points -> checkNotTruncated(input, saved).thenApply(_ -> points)));
     }
 
     private CompletableFuture<Void> checkNotTruncated(DataflowInput input, SavedState saved) {
         StreamEntry stream = context.catalog().getStream(input.table());
         String topic = stream.table().topic();
-        return context.log().listOffsets(topic)
+        return context.log()
+                .listOffsets(topic)
                 .thenCompose(offsets -> new SourceLoss(context.log(), context.executor(), stream)
                         .checkTruncated(input.selectValues(saved.readPositions()), offsets))
                 .thenAccept(truncated -> {
@@ -44,7 +46,10 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
                         throw new QueryException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "truncation has removed records of topic \"%s\" that query \"%s\" has read; %s"
-                                        .formatted(RemoteTopic.extractName(topic), origin.query().name(), remedy));
+                                        .formatted(
+                                                RemoteTopic.extractName(topic),
+                                                origin.query().name(),
+                                                remedy));
                     }
                 });
     }

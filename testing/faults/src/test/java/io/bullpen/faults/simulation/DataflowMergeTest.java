@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -12,6 +11,7 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,11 +1,11 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.environment.log.LogPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.environment.log.LogPartition;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,8 @@ class QuerySuspensionTest extends ClusterFixture {
         log.truncateRecords(new LogPartition("events", 0), 30);
         runFeed(40_000);
 
-        assertThatThrownBy(() -> execute(RESUME)).hasMessageContainingAll("truncation", "RESUME WITH ('start' = 'latest')");
+        assertThatThrownBy(() -> execute(RESUME))
+                .hasMessageContainingAll("truncation", "RESUME WITH ('start' = 'latest')");
     }
 
     @Test

@@ -1,9 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.dataflow.archive.ArchiveWriter;
-import java.util.ArrayList;
-import io.bullpen.expectation.ExpectedFailure;
-import io.bullpen.environment.log.LogService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,12 +8,16 @@ import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.archive.ArchiveTopic;
+import io.bullpen.dataflow.archive.ArchiveWriter;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.StoredBatch;
-import java.time.Duration;
+import io.bullpen.expectation.ExpectedFailure;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -302,7 +302,9 @@ class RetentionTest extends ClusterFixture {
                     return method.invoke(client, arguments);
                 });
 
-        simulator.awaitResult(ArchiveWriter.open(recorder, createArchive(), Runnable::run)).close();
+        simulator
+                .awaitResult(ArchiveWriter.open(recorder, createArchive(), Runnable::run))
+                .close();
 
         assertThat(calls).startsWith("fenceWriters[[copies], [copies]]", "openWriter[copies]");
     }

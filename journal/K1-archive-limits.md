@@ -1,0 +1,20 @@
+# K1: Retention removes records that the archive does not protect
+
+- State: partly fixed
+- Test: `RetentionTest.keepsTheRecordsThatExpireWhileNoCoordinatorRuns`
+- Found by: the simulation
+
+The leader copied everything after a stall of 5 s, and otherwise only by the time for which it had watched a lag. So `retention.bytes` and old timestamps removed the backlog of a running query, and
+a stalled query spent the archive's 8 GiB on records with a week of retention left.
+
+`RetentionMonitor` now finds the offsets that retention is about to remove: by the timestamp index, by the time since it listed them, and by sampled sizes. Kafka reports true sizes only with a cluster
+permission. These tests of `RetentionTest` failed before: `keepsTheRecordsThatASizeLimitRemovesFromARunningQuery`, `keepsTheRecordsWithOldTimestampsOfARunningQuery` and
+`doesNotCopyALargeBacklogThatIsFarFromExpiry`.
+
+The copy after 5 s remains for at most 1,000,000 offsets and 128 MiB, because it protects the end of a stopped feed from a shortened retention and from a later outage of the coordinators.
+An overloaded cluster no longer copies its backlog, which was the suspected cause of K22. That effect was not measured.
+
+The cost: the leader describes, lists and searches each source every 1 to 10 s. With `retention.bytes`, it also fetches 16 KiB, or one batch, of each partition every second.
+
+Two limits remain. A stall has no upper bound, so no finite archive holds every one, and without the limit of 8 GiB a silent partition would fill the brokers' disks and stop all producers.
+And nothing is copied without a coordinator, which the expected failure shows. Workers could copy too, but that was not attempted.
