@@ -27,6 +27,7 @@ import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.read.TimeAnalysis;
+import io.bullpen.session.read.TimeConditions;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
 import io.bullpen.session.status.StatusViews;
@@ -152,7 +153,7 @@ final class SelectCommands {
             throws InterruptedException {
         StreamTable source = query.plan().findStream();
         if (source.timeColumnIndex() >= 0) {
-            return openPreview(catalog, query);
+            return openPreview(query);
         }
         LocalSelect select = new LocalSelect(query, catalog);
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
@@ -181,8 +182,7 @@ final class SelectCommands {
                         .rows());
     }
 
-    private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
-            throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> openPreview(BoundedQuery query) throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
             ProjectNode root = query.plan().root();
             return budget.openCursor(
@@ -190,6 +190,7 @@ final class SelectCommands {
                     () -> new OrderedRows(
                             query, createReplay(1).openRows(root, NamedExpression.toReferences(root.columns()), null)));
         }
+        TimeConditions.refusePreview(query.plan());
         if (query.limit() == null) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -201,6 +202,6 @@ final class SelectCommands {
                 () -> new OrderedRows(
                         query,
                         new QueryPreview(
-                                log, catalog, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices)));
+                                log, control, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices)));
     }
 }

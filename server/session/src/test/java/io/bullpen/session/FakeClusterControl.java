@@ -16,6 +16,9 @@ import java.util.function.Predicate;
 /** A coordinator without workers, whose earliest cut and status the test sets. */
 final class FakeClusterControl implements ClusterControl {
     volatile Catalog catalog = Catalog.EMPTY;
+    /** What another leader has recorded, and this coordinator has yet to read. */
+    volatile Catalog unreadCatalog = Catalog.EMPTY;
+
     volatile ClusterStatus status = new ClusterStatus(List.of());
     final StatisticsStore statistics = new StatisticsStore();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
@@ -25,6 +28,14 @@ final class FakeClusterControl implements ClusterControl {
     @Override
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    @Override
+    public CompletableFuture<Catalog> readLatestCatalog() {
+        if (unreadCatalog.version() > catalog.version()) {
+            catalog = unreadCatalog;
+        }
+        return CompletableFuture.completedFuture(catalog);
     }
 
     @Override

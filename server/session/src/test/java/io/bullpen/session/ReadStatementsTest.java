@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.RecordClassifier;
@@ -191,7 +195,10 @@ class ReadStatementsTest extends SessionFixture {
                 CommittedRows.listRelations(control.catalog),
                 Map.of(),
                 Instant.EPOCH);
-        try (var preview = new QueryPreview(log, control.catalog, query.plan(), 2_000, toNanos(0), notices::add)) {
+        var point = new SourcePoint(0, 3500, toNanos(-1701), new RecordCounts(3500, 0, 0));
+        control.applyChanges(List.of(new CatalogChange.AddMark(
+                "trades", new ReplayMark(0, toNanos(-1500), List.of(point)), List.of(0L, 0L))));
+        try (var preview = new QueryPreview(log, control, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
         }
         assertThat(notices.getLast()).contains("omits windows that begin earlier");

@@ -87,9 +87,8 @@ class ReplayStatementsTest extends SessionFixture {
         assertFails(
                 selectSeconds(5, 30),
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "complete only after 2027-01-07 00:00:20.2");
-        assertThat(queryRows(selectSeconds(21, 30))).containsExactly("30");
-        assertThat(notices.getLast()).contains("assumes");
+                "retention has removed the offsets below 1 of partition 0");
+        assertFails(selectSeconds(21, 30), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "neither a standing query");
         assertThatThrownBy(() -> queryRows("EXPLAIN RESULT OF q WHERE ts = '2027-01-07 00:00:30'"))
                 .hasMessageContaining("from the beginning, but retention");
     }
@@ -98,6 +97,7 @@ class ReplayStatementsTest extends SessionFixture {
     void explainsAFullRowsFrameAfterRetention() throws InterruptedException {
         execute("CREATE QUERY q AS SELECT ts, COUNT(*) OVER (ORDER BY ts ROWS 1 PRECEDING) FROM trades");
         appendSeconds(0, 10, 20, 35, 40, 50);
+        markSecondRecord();
         appendSeconds(1, 50);
         log.deleteRecords(new LogPartition("trades", 0), 1).join();
         assertThat(queryRows("EXPLAIN RESULT OF q WHERE ts = '2027-01-07 00:00:40'", "offset"))
@@ -108,13 +108,12 @@ class ReplayStatementsTest extends SessionFixture {
     void seeksToAMark() throws InterruptedException {
         appendSeconds(0, 10, 30, 50);
         appendSeconds(1, 50);
-        var point = new SourcePoint(0, 1, toNanos(ORIGIN_MILLIS + 9800), new RecordCounts(1, 0, 0));
-        control.applyChanges(List.of(new CatalogChange.AddMark(
-                "trades", new ReplayMark(0, toNanos(ORIGIN_MILLIS + 11_000), List.of(point)), List.of(0L, 0L))));
+        markSecondRecord();
         log.deleteRecords(new LogPartition("trades", 0), 1).join();
         assertThat(queryRows(selectSeconds(11, 40))).containsExactly("30");
         assertThat(notices).isEmpty();
-        assertFails(selectSeconds(10, 40), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
+        assertFails(
+                selectSeconds(10, 40), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "complete from 2027-01-07 00:00:11");
     }
 
     @Test
@@ -196,6 +195,13 @@ class ReplayStatementsTest extends SessionFixture {
         Thread.currentThread().interrupt();
         assertThatThrownBy(() -> queryRows("FETCH c")).isInstanceOf(InterruptedException.class);
         assertReadersClosed();
+    }
+
+    /** Records the point after a first record at 10 s in partition 0. */
+    private void markSecondRecord() {
+        var point = new SourcePoint(0, 1, toNanos(ORIGIN_MILLIS + 9800), new RecordCounts(1, 0, 0));
+        control.applyChanges(List.of(new CatalogChange.AddMark(
+                "trades", new ReplayMark(0, toNanos(ORIGIN_MILLIS + 11_000), List.of(point)), List.of(0L, 0L))));
     }
 
     private void assertReadersClosed() {

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -30,11 +32,13 @@ final class ScriptRunner {
 
     private final Connection connection;
     private final PrintWriter output;
+    private final PrintWriter errors;
     private final CopyRunner copyRunner;
 
-    ScriptRunner(Connection connection, PrintWriter output) throws SQLException {
+    ScriptRunner(Connection connection, PrintWriter output, PrintWriter errors) throws SQLException {
         this.connection = connection;
         this.output = output;
+        this.errors = errors;
         copyRunner = new CopyRunner(connection.unwrap(PGConnection.class), output);
     }
 
@@ -66,7 +70,23 @@ final class ScriptRunner {
                 throw new CommandException(describeFailure(failure, script, unit), failure);
             } catch (IOException failure) {
                 throw new CommandException("cannot copy: " + failure.getMessage(), failure);
+            } finally {
+                printCopyNotices();
             }
+        }
+    }
+
+    /** The driver attaches the notices of a COPY to the connection. They go to {@code errors}, because {@code output} may hold the data. */
+    private void printCopyNotices() throws SQLException {
+        if (isOpen()) {
+            printNotices(connection.getWarnings(), errors);
+            connection.clearWarnings();
+        }
+    }
+
+    private static void printNotices(@Nullable SQLWarning first, PrintWriter target) {
+        for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+            target.println("NOTICE: " + warning.getMessage());
         }
     }
 
@@ -118,9 +138,7 @@ final class ScriptRunner {
                     output.println(statement.getUpdateCount() == 0 ? "OK" : "OK " + statement.getUpdateCount());
                 }
             }
-            for (var warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
-                output.println("NOTICE: " + warning.getMessage());
-            }
+            printNotices(statement.getWarnings(), output);
         }
     }
 

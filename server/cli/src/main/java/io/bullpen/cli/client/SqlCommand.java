@@ -46,8 +46,10 @@ public final class SqlCommand implements Callable<Integer> {
     public Integer call() throws IOException, SQLException {
         List<String> scripts = readScripts();
         try (Connection connection = coordinator.openConnection()) {
-            ScriptRunner runner =
-                    new ScriptRunner(connection, command.commandLine().getOut());
+            ScriptRunner runner = new ScriptRunner(
+                    connection,
+                    command.commandLine().getOut(),
+                    command.commandLine().getErr());
             if (scripts.isEmpty()) {
                 InteractiveShell.runShell(runner, command.commandLine().getErr());
             }

@@ -24,6 +24,11 @@ public interface ClusterControl {
     /** Returns the latest catalog. On the leader, it includes every acknowledged update. */
     Catalog getCatalog();
 
+    /** Returns a catalog with every update that any leader acknowledged before the call, also if this one is deposed. */
+    default CompletableFuture<Catalog> readLatestCatalog() {
+        return CompletableFuture.completedFuture(getCatalog());
+    }
+
     boolean isLeader();
 
     /** Returns the catalog's leader, unless it may be the leader of a cluster of which this one is a copy. */

@@ -114,6 +114,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Catalog> readLatestCatalog() {
+        return catalogLog.readToEnd();
+    }
+
+    @Override
     public boolean isLeader() {
         return leader != null;
     }

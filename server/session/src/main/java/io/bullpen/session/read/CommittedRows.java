@@ -36,7 +36,11 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     /** Null unless the rows are a subscription's. */
     private final @Nullable ResumePositions positions;
 
+    private int nextUncheckedId;
+    private boolean hasFetched;
+
     private CommittedRows(TopicReader reader, ResultWriters writers, @Nullable ResumePositions positions) {
+        this.nextUncheckedId = writers.control().getCatalog().nextId();
         StandingQuery query = writers.entry().query();
         this.reader = reader;
         this.writers = writers;
@@ -57,9 +61,16 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     public static CommittedRows openSubscription(
             LogService log, ClusterControl control, QueryEntry entry, String position) throws InterruptedException {
         ResultWriters writers = new ResultWriters(control, entry);
-        writers.requireCompatible(position.equalsIgnoreCase("earliest"));
+        int schemaVersion = writers.findIncompatibleId();
         Topic topic = Topic.describeTopic(log, entry.topic());
-        ResumePositions positions = new ResumePositions(topic, writers.findIncompatibleId());
+        // A position of this schema version proves that the incompatible writers have finished, also while no task
+        // reports.
+        if (schemaVersion != 0 && !new ResumePositions(topic, schemaVersion).hasCurrentPrefix(position)) {
+            writers.requireCompatible(position.equalsIgnoreCase("earliest"));
+            // Only offsets that are listed after that check follow all records of those writers.
+            topic = Topic.describeTopic(log, entry.topic());
+        }
+        ResumePositions positions = new ResumePositions(topic, schemaVersion);
         List<OffsetRange> ranges = positions.resolveOffsets(position).stream()
                 .map(offset -> new OffsetRange(offset, Long.MAX_VALUE))
                 .toList();
@@ -124,20 +135,31 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
 
     private void fetchRecords() throws InterruptedException {
         boolean dropped = writers.areFinished();
-        if (!reader.fetchRecords(_ -> true) && dropped) {
-            throw new QueryException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "query \"%s\" has been dropped or suspended; see SHOW QUERIES"
-                            .formatted(writers.entry().query().name()));
+        boolean advanced;
+        try {
+            advanced = reader.fetchRecords(_ -> true);
+        } catch (QueryException failure) {
+            throw writers.isDropped() && reader.getTopic().isDeleted() ? createDropError() : failure;
         }
-        if (writers.findIncompatibleId() > writers.entry().query().id()) {
-            writers.requireCompatible(true);
+        if (!advanced && dropped && reader.hasFetchedToLogEnd()) {
+            throw createDropError();
         }
+        // All records of a snapshot precede its first fetch.
+        nextUncheckedId = writers.checkSuccessors(nextUncheckedId, positions == null ? !hasFetched : advanced);
+        hasFetched = true;
+    }
+
+    private QueryException createDropError() {
+        return new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "query \"%s\" has been dropped or suspended; see SHOW QUERIES"
+                        .formatted(writers.entry().query().name()));
     }
 
     private List<@Nullable Object> decodeRow(RecordCursor record) {
         List<@Nullable Object> row = decoder.decodeRow(Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY));
         if (positions != null) {
+            reader.skipToNextRecord();
             row.add(formatPosition());
         }
         return row;

@@ -1,16 +1,27 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Finds the offsets from which a stream covers the most recent event times of a query, by doubling the distance from its end. */
+/**
+ * Chooses the start time of a preview, by doubling the distance from the end of a stream. A probe cannot tell which records are late, so
+ * a {@link RangeSeek} finds the offsets for that time.
+ */
 final class PreviewRange {
     /** Several records are probed, because a single one may be late or invalid. */
-    static final int PROBE_RECORDS = 32;
+    private static final int PROBE_RECORDS = 32;
+
+    /** Each further attempt halves the time between the start and the newest record. */
+    private static final int MAX_SEEK_ATTEMPTS = 8;
 
     private static final int MIN_PARTITION_RECORDS = 1024;
 
@@ -23,6 +34,7 @@ final class PreviewRange {
     /** For each partition, the highest event time among the first records of its range. */
     private final long[] probedNanos;
 
+    private List<SourcePoint> startPoints = List.of();
     private long newestNanos = NO_TIME;
     private long maxEndNanos;
     private boolean complete;
@@ -52,8 +64,47 @@ final class PreviewRange {
         return ranges;
     }
 
+    /** Moves {@code ranges} to offsets with known watermarks, and returns the time from which they have every row. */
+    static long seekStart(List<PreviewRange> ranges, ClusterStatus status, long maxRecordCount)
+            throws InterruptedException {
+        long startNanos =
+                ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
+        long endNanos =
+                ranges.stream().mapToLong(range -> range.newestNanos).max().orElseThrow();
+        for (int attempt = 0; attempt < MAX_SEEK_ATTEMPTS; attempt++) {
+            long completeNanos = startNanos;
+            for (PreviewRange range : ranges) {
+                completeNanos = Math.max(completeNanos, range.seekTime(startNanos, status));
+                range.complete &= attempt == 0;
+            }
+            if (ranges.stream().mapToLong(PreviewRange::countRecords).sum() <= maxRecordCount) {
+                return completeNanos;
+            }
+            startNanos = Math.max(startNanos, startNanos / 2 + endNanos / 2);
+        }
+        throw new QueryException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the preview needs more than %d records to tell which are late, because no standing query of the stream has a recent checkpoint; bound the event time in WHERE, or use CREATE QUERY"
+                        .formatted(maxRecordCount));
+    }
+
+    /** Returns {@code startNanos}, or a later time if retention has removed the watermark of some rows after it. */
+    private long seekTime(long startNanos, ClusterStatus status) throws InterruptedException {
+        StartPoints start = new RangeSeek(input, startNanos).findRetainedPoints(status);
+        startPoints = start.points();
+        long completeNanos = startNanos;
+        for (SourcePoint point : startPoints) {
+            long endOffset = topic.offsets().get(point.partition()).end();
+            ranges.set(point.partition(), new OffsetRange(Math.min(point.offset(), endOffset), endOffset));
+            if (start.skippedCount() > 0 && point.watermarkNanos() != NO_TIME) {
+                completeNanos = Math.max(completeNanos, point.watermarkNanos() + table.latenessNanos() + 1);
+            }
+        }
+        return completeNanos;
+    }
+
     PreviewSource openSource(long startNanos) {
-        return new PreviewSource(input, ranges, List.of(), TimeRange.startingAt(startNanos));
+        return new PreviewSource(input, ranges, startPoints, TimeRange.startingAt(startNanos), true);
     }
 
     long countRecords() {
@@ -65,8 +116,8 @@ final class PreviewRange {
         return complete;
     }
 
-    /** Returns the event time from which no row is missing, or {@code Long.MIN_VALUE} if every row read is to be used. */
-    long computeStartNanos() {
+    /** Estimates the event time after which the probed offsets have every row, or is {@code Long.MIN_VALUE} for a whole topic. */
+    private long computeStartNanos() {
         return IntStream.range(0, ranges.size())
                 .filter(partition -> !isWholePartition(partition))
                 .mapToLong(partition -> probedNanos[partition] + table.latenessNanos() + 1)
@@ -111,7 +162,8 @@ final class PreviewRange {
             ranges.set(partition, new OffsetRange(start, retained.end()));
             probes.set(partition, new OffsetRange(start, Math.min(start + PROBE_RECORDS, retained.end())));
         }
-        try (PreviewSource source = new PreviewSource(input, probes, List.of(), TimeRange.startingAt(Long.MAX_VALUE))) {
+        try (PreviewSource source =
+                new PreviewSource(input, probes, List.of(), TimeRange.startingAt(Long.MAX_VALUE), true)) {
             while (!source.isFinished()) {
                 source.fetchRows();
             }

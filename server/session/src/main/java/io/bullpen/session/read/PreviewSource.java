@@ -16,11 +16,12 @@ import io.bullpen.sql.ValueText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. */
 final class PreviewSource implements AutoCloseable {
-    /** An open transaction hides the records after its first, and a preview waits only briefly for it. */
+    /** An open transaction hides the records after its first, and a statement waits only briefly for it. */
     private static final int MAX_EMPTY_FETCHES = 10;
     /** With more pending rows than this, only the partitions that hold back the watermark are read. */
     private static final long READ_AHEAD_BYTES = 8 << 20;
@@ -33,6 +34,7 @@ final class PreviewSource implements AutoCloseable {
     private final SequenceLayout sequences;
     private final List<OffsetRange> ranges;
     private final TimeRange times;
+    private final boolean endsAtOpenTransactions;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
     private int emptyFetchCount;
@@ -41,8 +43,15 @@ final class PreviewSource implements AutoCloseable {
      * Creates a source of the rows in {@code times}. If those have an end, it reads until the watermark has passed it.
      *
      * @param startPoints the watermarks that are known at the start of the {@code ranges}
+     * @param endsAtOpenTransactions true to end a partition at an open transaction, and false to fail there
      */
-    PreviewSource(PreviewInput input, List<OffsetRange> ranges, List<SourcePoint> startPoints, TimeRange times) {
+    PreviewSource(
+            PreviewInput input,
+            List<OffsetRange> ranges,
+            List<SourcePoint> startPoints,
+            TimeRange times,
+            boolean endsAtOpenTransactions) {
+        this.endsAtOpenTransactions = endsAtOpenTransactions;
         this.ranges = ranges;
         this.times = times;
         classifier = new RecordClassifier(
@@ -64,12 +73,12 @@ final class PreviewSource implements AutoCloseable {
     }
 
     boolean isFinished() {
-        return reader.isFinished() || emptyFetchCount == MAX_EMPTY_FETCHES;
+        return reader.isFinished();
     }
 
     /** Returns the time below which no further row is accepted. */
     long computeWatermark() {
-        return IntStream.range(0, isFinished() ? 0 : watermarks.length)
+        return IntStream.range(0, watermarks.length)
                 .filter(partition -> !reader.isFinished(partition))
                 .mapToLong(partition -> watermarks[partition].getNanos())
                 .min()
@@ -83,9 +92,14 @@ final class PreviewSource implements AutoCloseable {
 
     void fetchRows() throws InterruptedException {
         long threshold = rows.getByteCount() < READ_AHEAD_BYTES ? Long.MAX_VALUE : computeWatermark();
-        emptyFetchCount = reader.fetchRecords(partition -> watermarks[partition].getNanos() <= threshold)
-                ? 0
-                : emptyFetchCount + 1;
+        IntPredicate selected =
+                partition -> !reader.isFinished(partition) && watermarks[partition].getNanos() <= threshold;
+        emptyFetchCount = reader.fetchRecords(selected) ? 0 : emptyFetchCount + 1;
+        if (emptyFetchCount == MAX_EMPTY_FETCHES) {
+            emptyFetchCount = 0;
+            reader.skipToNextRecord();
+            IntStream.range(0, watermarks.length).filter(selected).forEach(this::endBlockedPartition);
+        }
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
             int partition = reader.getPartition();
             if (watermarks[partition].applyRecord(classifyRecord(partition, record), record, classifier)
@@ -100,8 +114,7 @@ final class PreviewSource implements AutoCloseable {
     void requireFinalRows() {
         for (int partition = 0; times.hasEnd() && partition < watermarks.length; partition++) {
             long watermarkNanos = watermarks[partition].getNanos();
-            if (watermarkNanos <= times.lastNanos()
-                    && (reader.isFinished(partition) || emptyFetchCount == MAX_EMPTY_FETCHES)) {
+            if (watermarkNanos <= times.lastNanos() && reader.isFinished(partition)) {
                 throw new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "the result is not final: it depends on \"%s\" up to %s, and partition %d has %s; wait, or end the range earlier"
@@ -154,6 +167,16 @@ final class PreviewSource implements AutoCloseable {
             }
         }
         return !reader.isFinished();
+    }
+
+    private void endBlockedPartition(int partition) {
+        if (!endsAtOpenTransactions) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the result is not final: an open transaction hides the records of \"%s\" from offset %d of partition %d; try again after it ends"
+                            .formatted(input.table().name(), reader.getNextOffsets()[partition], partition));
+        }
+        reader.seekPartition(partition, ranges.get(partition).end());
     }
 
     private void skipFinalPartitions() {

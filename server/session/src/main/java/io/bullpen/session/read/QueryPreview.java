@@ -1,6 +1,6 @@
 package io.bullpen.session.read;
 
-import io.bullpen.catalog.Catalog;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
@@ -40,7 +40,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     /** Locates at most {@code maxRecordCount} recent records, and sends a notice that describes them. */
     public QueryPreview(
             LogService log,
-            Catalog catalog,
+            ClusterControl control,
             LogicalPlan plan,
             long maxRecordCount,
             long nowNanos,
@@ -48,17 +48,17 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             throws InterruptedException {
         List<PreviewInput> inputs = new ArrayList<>();
         for (StreamTable table : plan.getStreams()) {
-            inputs.add(new PreviewInput(Topic.describeTopic(log, table.topic()), table, catalog, nowNanos));
+            inputs.add(
+                    new PreviewInput(Topic.describeTopic(log, table.topic()), table, control.getCatalog(), nowNanos));
         }
         // Twice the window size contains a whole window, however the windows are aligned.
         List<PreviewRange> ranges = PreviewRange.findRanges(
                 inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
-        long startNanos =
-                ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
+        long startNanos = PreviewRange.seekStart(ranges, control.getStatus(), maxRecordCount);
         notices.accept(describeRanges(plan, ranges, startNanos));
         this.notices = notices;
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
-        dataflow = new LocalDataflow(plan, startNanos, catalog);
+        dataflow = new LocalDataflow(plan, startNanos, control.getCatalog());
         output = new LocalOutput(plan.columns(), this::reportError);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
         maxMebibytes = MAX_MEBIBYTES;

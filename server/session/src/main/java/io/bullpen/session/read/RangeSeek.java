@@ -1,18 +1,21 @@
 package io.bullpen.session.read;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,11 +26,13 @@ import java.util.stream.Stream;
 final class RangeSeek {
     private final PreviewInput input;
     private final StreamEntry stream;
+    private final List<OffsetRange> retained;
     private final long startNanos;
 
     RangeSeek(PreviewInput input, long startNanos) {
         this.input = input;
         this.stream = input.catalog().getStream(input.table().name());
+        this.retained = stream.listReplayableOffsets(input.topic().offsets());
         this.startNanos = startNanos;
     }
 
@@ -36,41 +41,69 @@ final class RangeSeek {
      *
      * @param knownPoints points before which the caller needs no row
      */
-    List<SourcePoint> findPoints(List<SourcePoint> knownPoints, ClusterStatus status, Consumer<String> notices)
-            throws InterruptedException {
-        List<SourcePoint> candidates = new ArrayList<>(knownPoints);
-        candidates.addAll(listMarkedPoints(status));
-        candidates.addAll(listTimestampPoints());
-        candidates.sort(Comparator.comparingLong(SourcePoint::offset).reversed());
-
-        List<OffsetRange> retained = stream.listReplayableOffsets(input.topic().offsets());
-        List<SourcePoint> points = new ArrayList<>();
-        for (int partition = 0; partition < retained.size(); partition++) {
-            SourcePoint point = SourcePoint.selectPoint(candidates, partition);
-            OffsetRange offsets = retained.get(partition);
-            if (point.offset() < offsets.start()) {
-                requireEarlierRow(partition, offsets);
-                notices.accept(
-                        "retention has removed records of \"%s\" that precede the range; the result assumes that the oldest retained rows were not late"
-                                .formatted(input.table().name()));
+    List<SourcePoint> findPoints(List<SourcePoint> knownPoints, ClusterStatus status) throws InterruptedException {
+        List<ReplayMark> marks = listMarks(status);
+        List<SourcePoint> points = selectLastPoints(knownPoints, marks);
+        for (SourcePoint point : points) {
+            if (point.offset() < retained.get(point.partition()).start()) {
+                throw createRetentionError(point.partition(), marks);
             }
-            points.add(new SourcePoint(partition, Math.max(point.offset(), offsets.start()), point.watermarkNanos()));
         }
         return points;
     }
 
-    /** The start of a dataflow is a mark even if retention had removed its rows, so a point counts only if its watermark confirms it. */
-    private List<SourcePoint> listMarkedPoints(ClusterStatus status) {
+    /** Returns points that yield the rows of a new standing query with this start, which needs no removed record. */
+    StartPoints findRetainedPoints(ClusterStatus status) throws InterruptedException {
+        List<ReplayMark> marks = listMarks(status);
+        StartPoints start = StartPoints.selectPoints(marks, retained, startNanos);
+        return new StartPoints(selectLastPoints(start.points(), marks), start.complete(), start.skippedCount());
+    }
+
+    private List<SourcePoint> selectLastPoints(List<SourcePoint> knownPoints, List<ReplayMark> marks)
+            throws InterruptedException {
+        List<SourcePoint> candidates = new ArrayList<>(knownPoints);
+        for (ReplayMark mark : marks) {
+            mark.points().stream()
+                    .filter(point -> computeCompleteNanos(mark, point) <= startNanos)
+                    .forEach(candidates::add);
+        }
+        candidates.sort(Comparator.comparingLong(SourcePoint::offset).reversed());
+        List<SourcePoint> timestampPoints = listTimestampPoints();
+        List<SourcePoint> points = new ArrayList<>();
+        for (int partition = 0; partition < retained.size(); partition++) {
+            SourcePoint marked = SourcePoint.selectPoint(candidates, partition);
+            SourcePoint indexed = SourcePoint.selectPoint(timestampPoints, partition);
+            long firstOffset = input.topic().offsets().get(partition).start();
+            // The index lacks the removed records. Only timestamps that the broker assigns are known to be lower there.
+            boolean excludesRemovedRecords =
+                    marked.offset() >= firstOffset || (input.topic().logAppendTime() && indexed.offset() > firstOffset);
+            points.add(
+                    excludesRemovedRecords && indexed.offset() > marked.offset()
+                            ? new SourcePoint(partition, indexed.offset(), marked.watermarkNanos())
+                            : marked);
+        }
+        return points;
+    }
+
+    private List<ReplayMark> listMarks(ClusterStatus status) {
         String table = input.table().name();
         return Stream.concat(
                         stream.marks().stream(),
                         input.catalog().listDataflows(table).stream()
                                 .flatMap(dataflow -> status.listMarks(dataflow, table).stream()))
-                .filter(mark -> mark.timeNanos() <= startNanos)
-                .flatMap(mark -> mark.points().stream())
-                .filter(point -> point.counts().accepted() > 0 || isAdvanced(point))
-                .filter(point -> precedesRange(point.watermarkNanos()))
                 .toList();
+    }
+
+    /**
+     * Returns the time from which no row precedes {@code point}, or {@code Long.MAX_VALUE}. The start of a dataflow is a mark even if
+     * retention had removed its rows, so its watermark must confirm it: no earlier record exceeds that by more than the lateness.
+     */
+    private long computeCompleteNanos(ReplayMark mark, SourcePoint point) {
+        return point.counts().accepted() > 0 || isAdvanced(point)
+                ? Math.max(
+                        mark.timeNanos(),
+                        addSaturated(point.watermarkNanos(), input.table().latenessNanos() + 1))
+                : Long.MAX_VALUE;
     }
 
     private boolean isAdvanced(SourcePoint point) {
@@ -97,43 +130,30 @@ final class RangeSeek {
                                 offsets.get(partition),
                                 topic.offsets().get(partition).end()),
                         Long.MIN_VALUE))
-                .filter(point ->
-                        point.offset() > topic.offsets().get(point.partition()).start())
                 .toList();
     }
 
-    private void requireEarlierRow(int partition, OffsetRange retained) throws InterruptedException {
-        List<OffsetRange> probes =
-                new ArrayList<>(Collections.nCopies(input.topic().offsets().size(), new OffsetRange(0, 0)));
-        probes.set(
-                partition,
-                new OffsetRange(
-                        retained.start(), Math.min(retained.start() + PreviewRange.PROBE_RECORDS, retained.end())));
-        try (PreviewSource source = new PreviewSource(input, probes, List.of(), TimeRange.ALL)) {
-            while (!source.isFinished()) {
-                source.fetchRows();
-            }
-            long oldestNanos = source.getRows().getMinTimeNanos();
-            if (oldestNanos == Long.MAX_VALUE || !precedesRange(oldestNanos)) {
-                throw new QueryException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the result depends on \"%s\" from %s, but retention has removed the offsets below %d of partition %d%s"
-                                .formatted(
-                                        input.table().name(),
-                                        ValueText.formatStart(startNanos),
-                                        retained.start(),
-                                        partition,
-                                        oldestNanos == Long.MAX_VALUE
-                                                ? ""
-                                                : ", which is complete only after "
-                                                        + ValueText.formatTimestamp(oldestNanos
-                                                                + input.table().latenessNanos())));
-            }
-        }
-    }
-
-    /** No record before a watermark, or before a row that is not late, exceeds that time by more than the lateness. */
-    private boolean precedesRange(long timeNanos) {
-        return timeNanos + input.table().latenessNanos() < startNanos;
+    /** The retained records cannot show that the removed ones precede the range, because any number of them may be late. */
+    private QueryException createRetentionError(int partition, List<ReplayMark> marks) {
+        long firstOffset = retained.get(partition).start();
+        long completeNanos = marks.stream()
+                .flatMap(mark -> mark
+                        .findPoint(partition)
+                        .filter(point -> point.offset() >= firstOffset)
+                        .map(point -> computeCompleteNanos(mark, point))
+                        .stream())
+                .reduce(Long.MAX_VALUE, Math::min);
+        return new QueryException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the result depends on \"%s\" from %s, but retention has removed the offsets below %d of partition %d, %s"
+                        .formatted(
+                                input.table().name(),
+                                ValueText.formatStart(startNanos),
+                                firstOffset,
+                                partition,
+                                completeNanos == Long.MAX_VALUE
+                                        ? "and neither a standing query nor LogAppendTime shows that their event times are earlier"
+                                        : "which is known to be complete from "
+                                                + ValueText.formatTimestamp(completeNanos)));
     }
 }

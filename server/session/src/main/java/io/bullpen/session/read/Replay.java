@@ -1,6 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -8,8 +7,6 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.QuotaBackoff;
@@ -114,7 +111,7 @@ public final class Replay {
                     CatalogLookup.requireStream(control.getCatalog(), name).table());
             List<SourcePoint> originPoints = listOriginPoints(input, origin);
             if (new RangeSeek(input, timeNanos)
-                    .findPoints(originPoints, control.getStatus(), notices).stream()
+                    .findPoints(originPoints, control.getStatus()).stream()
                             .anyMatch(point -> point.offset()
                                     > SourcePoint.selectPoint(originPoints, point.partition())
                                             .offset())) {
@@ -166,14 +163,7 @@ public final class Replay {
     private PreviewInput describeInput(StreamTable table) throws InterruptedException {
         Topic topic = Topic.describeTopic(log, table.topic());
         // A catalog that is read after the end offsets has the advances below them.
-        Catalog catalog = control.getCatalog();
-        if (!CatalogLookup.requireStream(catalog, table.name()).topicId().equals(topic.id())) {
-            throw new QueryException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "topic \"%s\" was deleted and created again, so it lacks the records of \"%s\""
-                            .formatted(topic.name(), table.name()));
-        }
-        return new PreviewInput(topic, table, catalog, nowNanos);
+        return new PreviewInput(topic, table, control.getCatalog(), nowNanos);
     }
 
     private static List<SourcePoint> listOriginPoints(PreviewInput input, @Nullable QueryEntry origin) {
@@ -191,13 +181,13 @@ public final class Replay {
         List<SourcePoint> points = times.isEmpty()
                 ? List.of()
                 : new RangeSeek(input, times.firstNanos())
-                        .findPoints(listOriginPoints(input, origin), control.getStatus(), notices);
+                        .findPoints(listOriginPoints(input, origin), control.getStatus());
         List<OffsetRange> ranges = points.stream()
                 .map(point -> new OffsetRange(
                         point.offset(),
                         input.topic().offsets().get(point.partition()).end()))
                 .toList();
-        return new PreviewSource(input, ranges, points, times);
+        return new PreviewSource(input, ranges, points, times, false);
     }
 
     private NavigableSet<Long> getLateRecords(String stream) {

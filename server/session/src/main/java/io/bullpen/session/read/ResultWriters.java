@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -7,8 +8,8 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.session.status.DataflowProgress;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The definitions that write the result topic of {@code entry}: those that it replaced, itself and its replacements. */
@@ -16,6 +17,12 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
     /** Returns true if the query is dropped and its last rows are committed. */
     boolean areFinished() {
         return listWriters().allMatch(this::isFinished);
+    }
+
+    /** Returns true if the query is dropped, also if a new one has its name. */
+    boolean isDropped() {
+        return !control.getCatalog().queries().containsKey(entry.query().id())
+                || listWriters().noneMatch(QueryEntry::isCurrent);
     }
 
     /** Returns the ID of the last definition whose records the columns of {@code entry} would misread, or 0. */
@@ -29,11 +36,42 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
     /** Throws if an incompatible definition can still write or, with {@code includesHistory}, ever could. */
     void requireCompatible(boolean includesHistory) {
         if (listIncompatibleWriters().anyMatch(writer -> includesHistory || !isFinished(writer))) {
-            throw new QueryException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "query \"%s\" was replaced by one with other columns; once the replacement applies, run SUBSCRIBE \"%1$s\" FROM LATEST"
-                            .formatted(entry.query().name()));
+            throw createReplacementError();
         }
+    }
+
+    /**
+     * Throws unless the columns of {@code entry} can decode every record that a later definition wrote before this call. The
+     * local catalog cannot show that, because the records may overtake it on a deposed leader.
+     *
+     * @param nextId the {@link Catalog#nextId} below which all definitions have been checked
+     * @param hasNewRecords false if an earlier call followed the commit of all fetched records
+     * @return the {@code nextId} of the next call
+     */
+    int checkSuccessors(int nextId, boolean hasNewRecords) throws InterruptedException {
+        Catalog catalog = hasNewRecords ? Topic.awaitResponse(control.readLatestCatalog()) : control.getCatalog();
+        if (findIncompatibleId() > entry.query().id()) {
+            throw createReplacementError();
+        }
+        // A definition that has written rows leaves the catalog only when its query is dropped.
+        Catalog latest = control.getCatalog();
+        if (!latest.queries().containsKey(entry.query().id())
+                && IntStream.range(nextId, catalog.nextId())
+                        .anyMatch(id -> !latest.queries().containsKey(id)
+                                && !latest.dataflows().containsKey(id))) {
+            throw new QueryException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "query \"%s\" has been dropped, and the unread rows of topic \"%s\" may have other columns"
+                            .formatted(entry.query().name(), entry.topic()));
+        }
+        return catalog.nextId();
+    }
+
+    private QueryException createReplacementError() {
+        return new QueryException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "query \"%s\" was replaced by one with other columns; once the replacement applies, run SUBSCRIBE \"%1$s\" FROM LATEST"
+                        .formatted(entry.query().name()));
     }
 
     private Stream<QueryEntry> listIncompatibleWriters() {
@@ -60,7 +98,6 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
     private boolean isFinished(QueryEntry writer) {
         DataflowEntry dataflow = control.getCatalog().dataflows().get(writer.dataflowId());
         return writer.endNanos() != QueryEntry.NO_END
-                && (dataflow == null
-                        || DataflowProgress.of(dataflow, control.getStatus()).getCommittedNanos() >= writer.endNanos());
+                && (dataflow == null || control.getStatus().findPublishedNanos(dataflow) >= writer.endNanos());
     }
 }

@@ -34,6 +34,11 @@ final class ResumePositions {
         return text.toString();
     }
 
+    /** Returns true if a subscription to this topic and schema version has returned {@code position}. */
+    boolean hasCurrentPrefix(String position) {
+        return position.startsWith(prefix);
+    }
+
     /** Returns the first offset to read in each partition. */
     List<Long> resolveOffsets(String position) {
         return switch (position.toLowerCase(Locale.ROOT)) {
@@ -51,7 +56,7 @@ final class ResumePositions {
                 .skip(1)
                 .map(Long::valueOf)
                 .toList();
-        if (!position.startsWith(prefix) || offsets.size() != topic.offsets().size()) {
+        if (!hasCurrentPrefix(position) || offsets.size() != topic.offsets().size()) {
             throw createError(position, "belongs to another query, or to a dropped query of this name");
         }
         for (int partition = 0; partition < offsets.size(); partition++) {

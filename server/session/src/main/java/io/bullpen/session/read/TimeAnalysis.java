@@ -2,10 +2,12 @@ package io.bullpen.session.read;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
@@ -28,10 +30,14 @@ import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
-import io.bullpen.session.value.RowEvaluator;
+import java.time.Instant;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Derives from the predicates of a plan which event times its results can have, and which source rows they depend on. */
@@ -50,7 +56,10 @@ public final class TimeAnalysis {
                 .mapToObj(index -> boundOutputTimes(node.getInputs().get(index)).minus(boundInputShift(node, index)))
                 .toList();
         return switch (node) {
-            case FilterNode filter -> inputs.getFirst().intersect(boundTimes(filter.predicate(), true, filter.input()));
+            case FilterNode filter ->
+                inputs.getFirst()
+                        .intersect(boundTimes(
+                                TimeConditions.removeUnusedOperands(filter.predicate()), true, filter.input()));
             case UnionNode _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
             case StreamJoinNode join when join.outer() -> inputs.getFirst();
             case ScanNode _,
@@ -119,6 +128,9 @@ public final class TimeAnalysis {
 
     /** Bounds the times of the rows of {@code input} for which {@code predicate} has {@code value}. */
     private static TimeRange boundTimes(Expression predicate, boolean value, LogicalNode input) {
+        if (TimeConditions.isConstant(predicate)) {
+            return Objects.equals(TimeConditions.evaluateConstant(predicate), value) ? TimeRange.ALL : TimeRange.EMPTY;
+        }
         if (!(predicate instanceof Call(ScalarFunction function, List<Expression> operands, var _))) {
             return TimeRange.ALL;
         }
@@ -129,6 +141,11 @@ public final class TimeAnalysis {
                         .map(operand -> boundTimes(operand, value, input))
                         .reduce(value == (function == ScalarFunction.AND) ? TimeRange::intersect : TimeRange::span)
                         .orElseThrow();
+            case COALESCE ->
+                operands.stream()
+                        .map(operand -> boundTimes(operand, value, input))
+                        .reduce(TimeRange.EMPTY, TimeRange::span);
+            case CASE -> boundBranches(operands, value, input);
             case LESS -> boundComparison(operands, boundDifference(0, !value), input);
             case LESS_OR_EQUAL -> boundComparison(operands, boundDifference(1, !value), input);
             case GREATER -> boundComparison(operands, boundDifference(1, value), input);
@@ -145,6 +162,16 @@ public final class TimeAnalysis {
         };
     }
 
+    /** Is {@link #boundTimes} for the {@code operands} of a {@code CASE}. */
+    private static TimeRange boundBranches(List<Expression> operands, boolean value, LogicalNode input) {
+        TimeRange times = boundTimes(operands.getLast(), value, input);
+        for (int index = 0; index + 1 < operands.size(); index += 2) {
+            times = times.span(boundTimes(operands.get(index), true, input)
+                    .intersect(boundTimes(operands.get(index + 1), value, input)));
+        }
+        return times;
+    }
+
     private static TimeRange boundDifference(long thresholdNanos, boolean reachesThreshold) {
         return reachesThreshold
                 ? TimeRange.startingAt(thresholdNanos)
@@ -158,31 +185,56 @@ public final class TimeAnalysis {
         if (left.type().kind() != TypeKind.TIMESTAMP) {
             return TimeRange.ALL;
         }
-        TimeRange byLeft = boundValue(right).plus(difference).minus(boundOffset(left, input));
-        return byLeft.intersect(boundValue(left).minus(difference).minus(boundOffset(right, input)));
+        return boundByValue(left, boundValue(right).plus(difference), input)
+                .intersect(boundByValue(right, boundValue(left).minus(difference), input));
+    }
+
+    /** Bounds the times of the rows of {@code input} in which {@code time} is one of {@code values}. */
+    private static TimeRange boundByValue(Expression time, TimeRange values, LogicalNode input) {
+        TimeRange offsets = boundOffset(time, input, TimeRange.ALL);
+        TimeRange times = values.minus(offsets);
+        // The offset of a time zone varies, but only its values near an end of the range can move that end.
+        if (!times.isEmpty() && times.firstNanos() != Long.MIN_VALUE) {
+            TimeRange nearStart = new TimeRange(values.firstNanos(), values.firstNanos()).minus(offsets);
+            times = times.intersect(
+                    TimeRange.startingAt(values.firstNanos()).minus(boundOffset(time, input, nearStart)));
+        }
+        if (!times.isEmpty() && times.hasEnd()) {
+            TimeRange nearEnd = new TimeRange(values.lastNanos(), values.lastNanos()).minus(offsets);
+            times = times.intersect(
+                    new TimeRange(Long.MIN_VALUE, values.lastNanos()).minus(boundOffset(time, input, nearEnd)));
+        }
+        return times;
     }
 
     private static TimeRange boundValue(Expression expression) {
         if (!Expressions.collectColumns(expression).isEmpty()) {
             return TimeRange.ALL;
         }
-        Object value = RowEvaluator.evaluateRows(RowEvaluator.SINGLE_ROW, List.of(expression))
-                .getFirst()
-                .getFirst();
-        return value instanceof Long nanos ? new TimeRange(nanos, nanos) : TimeRange.EMPTY;
+        return TimeConditions.evaluateConstant(expression) instanceof Long nanos
+                ? new TimeRange(nanos, nanos)
+                : TimeRange.EMPTY;
     }
 
-    /** Bounds the value of the timestamp {@code time} in a row of {@code node}, minus the event time of that row. */
-    private static TimeRange boundOffset(Expression time, LogicalNode node) {
+    /** Bounds the value of the timestamp {@code time} in a row of {@code node} at {@code times}, minus the event time of that row. */
+    private static TimeRange boundOffset(Expression time, LogicalNode node, TimeRange times) {
         if (!(time instanceof Call(ScalarFunction function, List<Expression> operands, SqlType type))) {
-            return time instanceof ColumnReference column ? boundColumnOffset(column, node) : TimeRange.ALL;
+            return time instanceof ColumnReference column ? boundColumnOffset(column, node, times) : TimeRange.ALL;
         }
         return switch (function) {
-            case ADD -> boundOffset(operands.getFirst(), node).plus(boundValue(operands.getLast()));
-            case SUBTRACT -> boundOffset(operands.getFirst(), node).minus(boundValue(operands.getLast()));
-            case CAST -> boundOffset(operands.getFirst(), node).minus(new TimeRange(0, type.getResolutionNanos() - 1));
+            case ADD -> boundOffset(operands.getFirst(), node, times).plus(boundValue(operands.getLast()));
+            case SUBTRACT -> boundOffset(operands.getFirst(), node, times).minus(boundValue(operands.getLast()));
+            case CAST, TRY_CAST ->
+                type.kind() == TypeKind.TIMESTAMP
+                        ? boundOffset(operands.getFirst(), node, times)
+                                .minus(new TimeRange(0, type.getResolutionNanos() - 1))
+                        : TimeRange.ALL;
+            case FROM_UTC_TIMESTAMP -> {
+                TimeRange offsets = boundOffset(operands.getFirst(), node, times);
+                yield offsets.plus(boundZoneOffset(operands.getLast(), times.plus(offsets)));
+            }
             case DATE_TRUNC ->
-                boundOffset(operands.getLast(), node)
+                boundOffset(operands.getLast(), node, times)
                         .minus(RequiredHistory.findUnitDuration(operands.getFirst())
                                 .map(unit -> new TimeRange(0, unit.toNanos() - 1))
                                 .orElse(TimeRange.ALL));
@@ -190,7 +242,22 @@ public final class TimeAnalysis {
         };
     }
 
-    private static TimeRange boundColumnOffset(ColumnReference column, LogicalNode node) {
+    /** Bounds the offset from UTC of the time zone {@code zone} at {@code instants}. */
+    private static TimeRange boundZoneOffset(Expression zone, TimeRange instants) {
+        ZoneRules rules =
+                TimeFunctions.parseZone(String.valueOf(((Literal) zone).text())).getRules();
+        Instant last = Instant.EPOCH.plusNanos(instants.lastNanos());
+        TimeRange offsets = TimeRange.EMPTY;
+        for (Instant instant = Instant.EPOCH.plusNanos(instants.firstNanos()); !instant.isAfter(last); ) {
+            long offsetNanos = TimeUnit.SECONDS.toNanos(rules.getOffset(instant).getTotalSeconds());
+            offsets = offsets.span(new TimeRange(offsetNanos, offsetNanos));
+            ZoneOffsetTransition transition = rules.nextTransition(instant);
+            instant = transition == null ? Instant.MAX : transition.getInstant();
+        }
+        return offsets;
+    }
+
+    private static TimeRange boundColumnOffset(ColumnReference column, LogicalNode node, TimeRange times) {
         if (column.equals(PhysicalOperator.TIME)) {
             return TimeRange.ZERO;
         }
@@ -200,23 +267,27 @@ public final class TimeAnalysis {
                 table.columns().get(table.timeColumnIndex()).name().equals(column.name())
                         ? TimeRange.ZERO
                         : TimeRange.ALL;
-            case ProjectNode project -> boundNamedOffset(column, project.columns(), node);
+            case ProjectNode project -> boundNamedOffset(column, project.columns(), node, times);
             case WindowAggregateNode aggregate
             when column.equals(aggregate.windowStart()) -> boundStartOffset(aggregate.window());
             case WindowAggregateNode aggregate ->
-                column.equals(aggregate.windowEnd()) ? windowEnd : boundNamedOffset(column, aggregate.keys(), node);
+                column.equals(aggregate.windowEnd())
+                        ? windowEnd
+                        : boundNamedOffset(column, aggregate.keys(), node, times);
             case SessionAggregateNode sessions
             when column.equals(sessions.windowStart()) -> new TimeRange(Long.MIN_VALUE, 0);
             case SessionAggregateNode sessions ->
-                column.equals(sessions.windowEnd()) ? windowEnd : boundNamedOffset(column, sessions.keys(), node);
+                column.equals(sessions.windowEnd())
+                        ? windowEnd
+                        : boundNamedOffset(column, sessions.keys(), node, times);
             case RowTopNNode topN when column.equals(topN.windowStart()) -> boundStartOffset(topN.window());
             case RowTopNNode topN when column.equals(topN.windowEnd()) -> windowEnd;
             case GapFillNode fill
             when column.equals(fill.getAggregate().windowStart())
-                    || column.equals(fill.getAggregate().windowEnd()) -> boundColumnOffset(column, fill.input());
+                    || column.equals(fill.getAggregate().windowEnd()) -> boundColumnOffset(column, fill.input(), times);
             case UnionNode union ->
                 union.inputs().stream()
-                        .map(input -> boundColumnOffset(column, input))
+                        .map(input -> boundColumnOffset(column, input, times))
                         .reduce(TimeRange.EMPTY, TimeRange::span);
             // The input of a join that lacks the column does not bound it.
             case FilterNode _,
@@ -228,7 +299,7 @@ public final class TimeAnalysis {
                     StreamJoinNode _ ->
                 IntStream.range(0, node.getInputs().size())
                         .mapToObj(index -> boundColumnOffset(
-                                        column, node.getInputs().get(index))
+                                        column, node.getInputs().get(index), times.plus(boundInputShift(node, index)))
                                 .plus(boundInputShift(node, index)))
                         .filter(offset -> !offset.isEmpty())
                         .reduce(TimeRange.ALL, TimeRange::intersect);
@@ -236,11 +307,13 @@ public final class TimeAnalysis {
     }
 
     private static TimeRange boundNamedOffset(
-            ColumnReference column, List<NamedExpression> definitions, LogicalNode node) {
+            ColumnReference column, List<NamedExpression> definitions, LogicalNode node, TimeRange times) {
         return definitions.stream()
                 .filter(definition -> definition.name().equals(column.name()))
                 .map(definition -> boundOffset(
-                                definition.expression(), node.getInputs().getFirst())
+                                definition.expression(),
+                                node.getInputs().getFirst(),
+                                times.plus(boundInputShift(node, 0)))
                         .plus(boundInputShift(node, 0)))
                 .findFirst()
                 .orElse(TimeRange.ALL);

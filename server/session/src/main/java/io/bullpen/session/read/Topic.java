@@ -11,12 +11,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** A topic as it was when a statement started. {@code offsets} has the range of each partition. */
-record Topic(LogService log, String name, String id, List<OffsetRange> offsets) {
+record Topic(LogService log, String name, String id, boolean logAppendTime, List<OffsetRange> offsets) {
     static Topic describeTopic(LogService log, String name) throws InterruptedException {
         TopicDescription description = awaitResponse(log.describeTopic(name))
                 .orElseThrow(() -> new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "topic \"%s\" has been deleted".formatted(name)));
-        return new Topic(log, name, description.id(), awaitResponse(log.listOffsets(name)));
+        return new Topic(
+                log, name, description.id(), description.logAppendTime(), awaitResponse(log.listOffsets(name)));
+    }
+
+    /** Returns true if the topic has since been deleted, whether or not another has its name. */
+    boolean isDeleted() throws InterruptedException {
+        return awaitResponse(log.describeTopic(name))
+                .filter(current -> current.id().equals(id))
+                .isEmpty();
     }
 
     /** Waits for a request to the log, and converts its failure into an error for the user. */

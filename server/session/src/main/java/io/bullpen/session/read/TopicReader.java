@@ -24,6 +24,9 @@ final class TopicReader implements AutoCloseable {
     private final long[] endOffsets;
     private final Queue<Response> responses = new ArrayDeque<>();
 
+    /** True if the cursor of the first response is at a record that {@link #readRecord} has not returned. */
+    private boolean hasUnreadRecord;
+
     private record Response(int partition, FetchedRecords fetched) {}
 
     TopicReader(Topic topic, List<OffsetRange> ranges) {
@@ -61,16 +64,36 @@ final class TopicReader implements AutoCloseable {
     /** Returns a cursor at the next fetched record, or null if another fetch is needed. */
     @Nullable
     RecordCursor readRecord() {
-        for (Response response = responses.peek(); response != null; response = responses.peek()) {
-            RecordCursor records = response.fetched().records();
-            if (records.advance() && records.getOffset() < endOffsets[response.partition()]) {
-                offsets[response.partition()] = records.getOffset() + 1;
-                return records;
-            }
-            offsets[response.partition()] = response.fetched().nextOffset();
-            responses.remove();
+        skipToNextRecord();
+        if (!hasUnreadRecord) {
+            return null;
         }
-        return null;
+        hasUnreadRecord = false;
+        offsets[getPartition()]++;
+        return responses.element().fetched().records();
+    }
+
+    /** Leaves the current record, and moves the offsets past the fetched markers and aborted records before the next. */
+    void skipToNextRecord() {
+        while (!hasUnreadRecord && !responses.isEmpty()) {
+            Response response = responses.element();
+            RecordCursor records = response.fetched().records();
+            hasUnreadRecord = records.advance() && records.getOffset() < endOffsets[response.partition()];
+            offsets[response.partition()] = hasUnreadRecord
+                    ? records.getOffset()
+                    : responses.remove().fetched().nextOffset();
+        }
+    }
+
+    /** Returns true if the last fetch, of which no record has been read, left no offset in an open transaction or beyond. */
+    boolean hasFetchedToLogEnd() {
+        return responses.stream()
+                .allMatch(response ->
+                        response.fetched().nextOffset() >= response.fetched().endOffset());
+    }
+
+    Topic getTopic() {
+        return topic;
     }
 
     /** Continues {@code partition} at {@code offset}, once {@link #readRecord} has returned null. */

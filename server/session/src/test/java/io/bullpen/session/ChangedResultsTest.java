@@ -1,0 +1,102 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads the results of a query that is replaced or dropped. */
+class ChangedResultsTest extends SessionFixture {
+    private static final String TOPIC = "bullpen.results.q";
+    private static final String EXCHANGE_COLUMNS = "CREATE OR REPLACE QUERY q AS SELECT 2 AS ask, 1 AS bid FROM trades";
+
+    @BeforeEach
+    void createTable() throws InterruptedException {
+        execute(CREATE_TRADES);
+    }
+
+    @Test
+    void refusesRowsOfAReplacementThatAnotherLeaderRecorded() throws InterruptedException {
+        subscribeToAvroQuery();
+        Catalog outdated = control.catalog;
+        execute(EXCHANGE_COLUMNS);
+        control.unreadCatalog = control.catalog;
+        control.catalog = outdated;
+        appendValue(TOPIC, 0, "\4\2");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("replaced");
+    }
+
+    @Test
+    void refusesRowsOfAReplacementThatHasLeftTheCatalog() throws InterruptedException {
+        subscribeToAvroQuery();
+        execute(EXCHANGE_COLUMNS);
+        appendValue(TOPIC, 0, "\4\2");
+        control.applyChanges(
+                List.of(new CatalogChange.RemoveDataflow(getDataflow("q").id())));
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("may have other columns");
+    }
+
+    @Test
+    void resumesAfterAChangeOfColumnsWhileNoTaskReports() throws InterruptedException {
+        subscribeToAvroQuery();
+        execute(EXCHANGE_COLUMNS);
+        Catalog replaced = control.catalog;
+        QueryEntry predecessor = replaced.queries().firstEntry().getValue();
+        // Without any report, only a version with this end counts as finished.
+        control.applyChanges(List.of(predecessor.withEnd(Long.MIN_VALUE, null)));
+        execute("DECLARE d CURSOR FOR SUBSCRIBE q");
+        appendValue(TOPIC, 0, "\4\2");
+        appendValue(TOPIC, 0, "\6\2");
+        String position = queryRows("FETCH d", "bullpen_position").getFirst();
+
+        control.catalog = replaced;
+        execute("DECLARE e CURSOR FOR SUBSCRIBE q FROM '" + position + "'");
+        assertThat(queryRows("FETCH e", "ask")).containsExactly("3");
+    }
+
+    @Test
+    void returnsRowsWithADelayedMarkerBeforeReportingADrop() throws InterruptedException {
+        subscribeToAvroQuery();
+        topics.appendTransaction(new LogPartition(TOPIC, 0), ByteSlice.ofUtf8("\2\4"), 2000, true);
+        control.applyChanges(
+                List.of(new CatalogChange.RemoveDataflow(getDataflow("q").id())));
+        assertThat(queryRows("FETCH c", "bid", "ask")).containsExactly("1|2");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void reportsAPurgeAsADrop() throws InterruptedException {
+        subscribeToAvroQuery();
+        execute("DROP QUERY q PURGE");
+        assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void resumesAfterOnlyAMarkerHasExpired() throws InterruptedException {
+        subscribeToAvroQuery();
+        topics.appendTransaction(new LogPartition(TOPIC, 0), ByteSlice.ofUtf8("\2\4"), 10, true);
+        String position = queryRows("FETCH c", "bullpen_position").getFirst();
+        topics.expireRecords(TOPIC);
+        appendValue(TOPIC, 0, "\6\4");
+        execute("DECLARE d CURSOR FOR SUBSCRIBE q FROM '" + position + "'");
+        assertThat(queryRows("FETCH d", "bid")).containsExactly("3");
+    }
+
+    private void subscribeToAvroQuery() throws InterruptedException {
+        createQuery("avro", "1 AS bid, 2 AS ask");
+        execute("DECLARE c CURSOR FOR SUBSCRIBE q");
+    }
+
+    private void createQuery(String format, String selectList) throws InterruptedException {
+        execute("CREATE QUERY q WITH ('format' = '%s', 'partitions' = 1) AS SELECT %s FROM trades"
+                .formatted(format, selectList));
+        control.earliestCutsByDataflow.put(getDataflow("q").id(), toNanos(1000));
+    }
+}

@@ -1,0 +1,167 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.session.read.CommittedRows;
+import io.bullpen.session.read.QueryPreview;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.binder.QueryTranslator;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A preview or a time range returns every row that it asks for, or fails. */
+class CompleteAnswersTest extends SessionFixture {
+    /** 2027-01-07 00:00:00, a day before the simulation's clock. */
+    private static final long ORIGIN_MILLIS = -86_400_000;
+
+    private static final String COUNTS =
+            "SELECT window_start, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end LIMIT 1000";
+
+    @BeforeEach
+    void createTable() throws InterruptedException {
+        execute(CREATE_TRADES);
+    }
+
+    @Test
+    void refusesAnOpenRangeWhoseRowsATransactionHides() {
+        topics.appendTransaction(new LogPartition("trades", 0), ByteSlice.EMPTY, 3_600_000, true);
+        appendTrade(0, ORIGIN_MILLIS);
+        assertThatThrownBy(() -> queryRows("SELECT ts FROM trades WHERE ts >= '2027-01-07'"))
+                .hasMessageContainingAll("open transaction", "partition 0");
+    }
+
+    @Test
+    void previewsAllOfAPartitionWhileAnotherHasAnOpenTransaction() throws InterruptedException {
+        topics.appendTransaction(new LogPartition("trades", 0), ByteSlice.EMPTY, 3_600_000, true);
+        for (int index = 0; index < 1000; index++) {
+            appendValue(
+                    "trades",
+                    1,
+                    "{\"symbol\":\"%s\",\"ts\":\"2027-01-07 00:00:00\"}".formatted(index + "A".repeat(50_000)));
+        }
+        assertThat(queryRows(COUNTS, "n")).containsExactly("1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM_UTC_TIMESTAMP(ts, 'America/New_York') BETWEEN '2027-01-06 19:00:10' AND '2027-01-06 19:00:20'",
+                "(:first IS NULL OR ts >= :first) AND (:last IS NULL OR ts <= :last)",
+                "1 = 0 OR ts BETWEEN :first AND :last",
+                "(ts BETWEEN :first AND :last) IS TRUE",
+                "ts BETWEEN COALESCE(:first, ts) AND COALESCE(NULL, :last, ts)",
+                "CASE WHEN :first IS NULL THEN TRUE ELSE ts BETWEEN :first AND :last END",
+                "CASE WHEN ts < :first THEN FALSE WHEN ts <= :last THEN TRUE END"
+            })
+    void derivesARangeFromAnIndirectBound(String condition) throws InterruptedException {
+        appendTrades(0, 6000);
+        appendTrade(1, ORIGIN_MILLIS + 60_000);
+        assertThat(queryRows("SELECT ts FROM trades WHERE %s LIMIT 5000".formatted(bindTimes(condition))))
+                .hasSize(1001);
+    }
+
+    @Test
+    void selectsBothOccurrencesOfARepeatedLocalTime() throws InterruptedException {
+        for (int hour = 3; hour < 10; hour++) {
+            appendValue("trades", hour % 2, "{\"symbol\":\"A\",\"ts\":\"2026-11-01 0%d:30:00\"}".formatted(hour));
+        }
+        assertThat(
+                        queryRows(
+                                "SELECT HOUR(ts) FROM trades WHERE FROM_UTC_TIMESTAMP(ts, 'America/New_York') = '2026-11-01 01:30:00'"))
+                .containsExactly("5", "6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trades WHERE symbol = 'B' OR ts < :last",
+                "trades WHERE ts NOT BETWEEN :first AND :last",
+                "trades WHERE TIMESTAMPDIFF(SECOND, ts, :last) > 0",
+                "trades WHERE GREATEST(ts, :first) > ts",
+                "(SELECT DATE_FORMAT(ts, 'HH:mm') AS label FROM trades) WHERE label = '00:00'",
+                "TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end HAVING MAX(ts) < :last",
+                "trades a JOIN trades b ON a.symbol = b.symbol AND b.ts BETWEEN a.ts - INTERVAL '1' SECOND AND a.ts AND (a.ts < :last OR b.symbol = 'B')"
+            })
+    void refusesToPreviewATimeConditionWithoutARange(String source) {
+        assertFails(
+                "SELECT 1 FROM %s LIMIT 10".formatted(bindTimes(source)),
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "no time range");
+    }
+
+    @Test
+    void previewsAComparisonOfTwoEventTimes() throws InterruptedException {
+        appendTrades(0, 3);
+        assertThat(
+                        queryRows(
+                                "SELECT ts FROM trades WHERE ts IS NOT NULL QUALIFY ts > LAG(ts) OVER (ORDER BY ts) + INTERVAL '0.005' SECOND LIMIT 10"))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5000})
+    void previewsEveryWindowAfterItsStartDespiteLateRecords(int lateCount) throws InterruptedException {
+        appendTrades(0, 5050);
+        for (int index = 0; index < lateCount; index++) {
+            appendTrade(0, ORIGIN_MILLIS + 30_000);
+        }
+        appendTrades(5050, 6000);
+        assertThat(queryRows(COUNTS, "n")).hasSize(29).containsOnly("100");
+        assertThat(notices.getLast()).contains("from 2027-01-07 00:00:30.2");
+    }
+
+    @Test
+    void refusesAPreviewWithoutAKnownWatermarkWithinItsRecordLimit() {
+        appendTrades(0, 6000);
+        var query = QueryTranslator.translateSelect(
+                new SqlText(COUNTS, 0), CommittedRows.listRelations(control.catalog), Map.of(), Instant.EPOCH);
+        assertThatThrownBy(() -> new QueryPreview(log, control, query.plan(), 2000, toNanos(0), notices::add))
+                .hasMessageContaining("more than 2000 records");
+    }
+
+    /** Offset 0 has a row of the range, and offset 1 is late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesARangeWithRemovedRowsBeforeALateRecord(boolean usesCreateTime) {
+        if (usesCreateTime) {
+            topics.useCreateTime("trades");
+        }
+        for (int second : new int[] {12, -300, 15, 50}) {
+            long millis = Simulator.START_EPOCH_MILLIS + ORIGIN_MILLIS + 1000L * second;
+            ByteSlice trade = ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(millis));
+            topics.appendRecord(
+                    new LogPartition("trades", 0),
+                    usesCreateTime ? millis : simulator.getEpochMillis(),
+                    null,
+                    trade,
+                    Map.of());
+        }
+        appendTrade(1, ORIGIN_MILLIS + 60_000);
+        log.deleteRecords(new LogPartition("trades", 0), 1).join();
+        assertFails(
+                bindTimes("SELECT ts FROM trades WHERE ts BETWEEN :first AND :last"),
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "retention");
+    }
+
+    /** Appends a trade every 10 ms to partition 0. */
+    private void appendTrades(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            appendTrade(0, ORIGIN_MILLIS + 10L * index);
+        }
+    }
+
+    private static String bindTimes(String sql) {
+        return sql.replace(":first", "TIMESTAMP '2027-01-07 00:00:10'")
+                .replace(":last", "TIMESTAMP '2027-01-07 00:00:20'");
+    }
+}
