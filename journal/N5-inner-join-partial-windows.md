@@ -20,3 +20,5 @@ The DuckDB queries of `RandomQueryTest` had the old bound too. They now compute 
 An outer or `ASOF` join still finds no right row from before the start, and `GAP_FILL` continues no earlier result.
 
 Cost: the first result after an inner interval join comes later by the join's interval.
+
+The script passes after the fix.

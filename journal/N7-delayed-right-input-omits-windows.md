@@ -6,3 +6,5 @@
 
 Three whole windows were never committed. `getDelayNanos` counts a right input's delay twice, once in the input and once in the join's range. The bound of N5's fix counts
 only the left input of an outer or `ASOF` join. `getDelayNanos` is unchanged: stored plans need it, and its other callers need only an upper bound.
+
+The script passes after the fix.
