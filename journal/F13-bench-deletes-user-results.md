@@ -20,3 +20,5 @@ The other callers of `deleteRecords` and `deleteTopic` are in `CatalogLog`, `Arc
 `SourceArchiver`, `StorageCollector` and `OutputTopics`. They delete only catalog, position, checkpoint, archive, result and
 side-output topics under the cluster's prefix, which cannot contain a dot. `--compare-strategies` purges a query only after
 creating it.
+
+The reproduction script passes after the fix, unchanged.

@@ -12,5 +12,6 @@ their ports. `sql`, `apply`, `generate`, `verify`, `audit`, `reference` and `ben
 
 A related case: `cluster start` started its brokers before it found that another cluster's coordinator or worker held a port, and
 those nodes could connect to the new broker meanwhile. It now checks all ports first
-(`LocalClusterTest.startsNoBrokerWhileAnotherPortIsInUse`). Not covered: a node that outlives its broker, on a port that the new
-cluster does not need, can still reach a new broker at the old address.
+(`LocalClusterTest.startsNoBrokerWhileAnotherPortIsInUse`). F14a covers a node that reaches such a broker anyway.
+
+The reproduction script passes after the fix, unchanged.

@@ -10,3 +10,5 @@
 The token now ends with the device and inode of the node's directory. A process belongs to a directory if that key matches, or if
 its `--data-dir` argument is that directory, which also finds the nodes of an earlier release. The path alone would lose the nodes
 of a renamed directory, or of one reached through a symbolic link.
+
+The reproduction script passes after the fix, unchanged.

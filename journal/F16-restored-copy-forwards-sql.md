@@ -16,3 +16,5 @@ workers' messages name it, and any other process refuses them
 
 The cost: a new stored component, two new node messages, and one catalog transaction before a starting worker joins or a starting
 standby forwards. A statement that is waiting for its hold then begins again.
+
+The reproduction script passes after the fix, unchanged.

@@ -9,3 +9,5 @@ the leader closed a forwarded connection.
 
 The standby now closes it within 250 ms of its catalog naming another process. The client sees a lost connection, as when the
 leader is killed. It gets no `57P03`, because a message may be half copied and a statement may have taken effect.
+
+The reproduction script passes after the fix, unchanged.

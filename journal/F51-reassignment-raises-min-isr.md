@@ -14,3 +14,5 @@ needs a cluster permission, and races with a broker's metadata.
 The repair: a value that tolerates no failure is lowered to a majority, or to the brokers' default if that is higher, also while a
 broker is down (`lowersMinimumThatToleratesNoFailure`). An operator's own setting on such a topic looks the same, and is lowered
 too.
+
+The reproduction script passes after the fix, unchanged.

@@ -12,3 +12,5 @@ name was durable. The format is unchanged. The cost is one directory sync per ro
 
 As in Kafka itself, a log start inside a segment is stored once a minute, so a crash can bring back a part of one segment.
 Segments that the earlier release has already restored remain until they are deleted again.
+
+The reproduction script passes after the fix, unchanged.

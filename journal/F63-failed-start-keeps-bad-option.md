@@ -11,3 +11,5 @@ A failed or interrupted start now restores the earlier topology once its nodes h
 (`ClusterOwnershipTest.keepsEarlierOptionsAfterFailedStart`). A failed first start leaves the defaults, and the size of a Kafka
 quorum that it has created. `--no-credentials` repairs a directory in which the earlier release, or a start that got SIGKILL, has
 stored the option.
+
+The reproduction script passes after the fix, unchanged.

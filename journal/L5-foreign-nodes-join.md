@@ -15,3 +15,5 @@ its leader's profile requests.
 
 Messages between workers carry no cluster identity. They go only to the addresses of a generation's tasks, and a failed link stops
 those tasks.
+
+The reproduction script passes after the fix, unchanged.

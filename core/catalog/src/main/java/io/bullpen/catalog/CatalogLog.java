@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ public final class CatalogLog {
     private final CatalogCodec codec = new CatalogCodec();
     private final NavigableMap<Long, CompletableFuture<Catalog>> waitersByOffset = new TreeMap<>();
     private volatile Catalog catalog = Catalog.EMPTY;
+    private @Nullable String topicId;
     private long nextOffset;
     private int fetchWaitMillis = FETCH_WAIT_MILLIS;
     private int nextFetchWaitMillis = FETCH_WAIT_MILLIS;
@@ -80,12 +82,14 @@ public final class CatalogLog {
     }
 
     /** Fences the current writer of the catalog, completes what it has left unfinished, and returns its successor. */
-    public static CompletableFuture<LogWriter> openWriter(LogService log, Namespace namespace) {
+    public CompletableFuture<LogWriter> openWriter(Namespace namespace) {
         String writerId = namespace.getCatalogWriterId();
         List<String> topics = List.of(
                 namespace.getCatalogPartition().topic(),
                 namespace.getPositionPartition().topic());
-        return log.fenceWriters(List.of(writerId), topics).thenCompose(_ -> log.openWriter(writerId));
+        return checkTopic()
+                .thenCompose(_ -> log.fenceWriters(List.of(writerId), topics))
+                .thenCompose(_ -> log.openWriter(writerId));
     }
 
     public void start() {
@@ -153,10 +157,40 @@ public final class CatalogLog {
         publishCatalog(CatalogCodec.applyTransaction(catalog, transaction));
     }
 
+    /**
+     * Remembers the topic's ID, and fails the scope if it has changed. The broker of another cluster may have taken the
+     * address, and this node must neither apply that catalog to its own, nor write to it.
+     */
+    private CompletableFuture<Void> checkTopic() {
+        return log.describeTopic(partition.topic())
+                .thenAcceptAsync(
+                        description -> {
+                            String currentId = description
+                                    .orElseThrow(() -> new LogException(
+                                            LogException.Reason.UNAVAILABLE,
+                                            "topic \"%s\" does not exist".formatted(partition.topic()),
+                                            null))
+                                    .id();
+                            if (topicId != null && !topicId.equals(currentId)) {
+                                var failure = new IllegalStateException(
+                                        "topic \"%s\" has the ID %s instead of %s, so it belongs to another cluster; check --kafka"
+                                                .formatted(partition.topic(), currentId, topicId));
+                                scope.execute(() -> scope.fail(failure));
+                                throw failure;
+                            }
+                            topicId = currentId;
+                        },
+                        scope);
+    }
+
     private void fetchRecords(LogReader reader) {
+        if (topicId == null) {
+            scope.whenDone(checkTopic(), _ -> fetchRecords(reader), failure -> retryFetch(reader, failure));
+            return;
+        }
         fetchWaitMillis = nextFetchWaitMillis;
         scope.whenDone(
-                reader.fetch(List.of(new PartitionFetch(partition, null, nextOffset, FETCH_BYTES)), fetchWaitMillis),
+                reader.fetch(List.of(new PartitionFetch(partition, topicId, nextOffset, FETCH_BYTES)), fetchWaitMillis),
                 results -> {
                     applyRecords(results.getFirst());
                     fetchRecords(reader);
@@ -172,7 +206,7 @@ public final class CatalogLog {
 
     private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
         scope.whenDone(
-                log.listOffsets(partition.topic()),
+                checkTopic().thenCompose(_ -> log.listOffsets(partition.topic())),
                 offsets -> {
                     OffsetRange retained = offsets.getFirst();
                     if (retained.start() <= nextOffset) {

@@ -59,6 +59,9 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
 
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
+        if (argument instanceof OptionSpec option && isOverriddenByFlag(option)) {
+            return null;
+        }
         List<String> keys = listKeys(argument).stream()
                 .filter(key -> isApplicable(key, argument.command()))
                 .toList();
@@ -85,6 +88,24 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
                 .forEach(name -> root.getErr()
                         .println("bullpen: warning: ignoring the variable %s, which names no option that takes a value"
                                 .formatted(name)));
+    }
+
+    /** Returns true if a flag has selected a cluster, which a configured value of {@code option} could replace. */
+    private static boolean isOverriddenByFlag(OptionSpec option) {
+        CommandSpec command = option.command();
+        String name = option.longestName().replaceFirst("^-+", "");
+        return switch (command.name()) {
+            // A node's --data-dir only holds its files.
+            case "broker", "coordinator", "worker" -> false;
+            case "start" -> name.equals("kafka") && hasFlag(command, "--data-dir");
+            default ->
+                CLUSTER_KEYS.contains(name) && hasFlag(command, name.equals("data-dir") ? "--url" : "--data-dir");
+        };
+    }
+
+    private static boolean hasFlag(CommandSpec command, String name) {
+        OptionSpec option = command.findOption(name);
+        return option != null && !option.originalStringValues().isEmpty();
     }
 
     private static boolean isApplicable(String key, CommandSpec command) {

@@ -52,6 +52,30 @@ class ConfiguredDefaultsTest {
     }
 
     @Test
+    void prefersClusterOfFlagToConfiguredCluster() {
+        Map<String, String> environment = Map.of(
+                "BULLPEN_KAFKA",
+                "real",
+                "BULLPEN_PREFIX",
+                "real",
+                "BULLPEN_URL",
+                "real",
+                "BULLPEN_DATA_DIR",
+                "state",
+                "BULLPEN_BENCH_DATA_DIR",
+                "real");
+
+        assertThat(List.of("sql", "generate", "verify", "audit"))
+                .allSatisfy(command -> assertThat(parseOptions(environment, command, "--data-dir=local"))
+                        .noneMatch(option -> option.endsWith("=real")));
+        assertThat(parseOptions(environment, "cluster", "start", "--data-dir=local"))
+                .contains("--kafka=null");
+        assertThat(parseOptions(environment, "bench", "--url=remote")).contains("--data-dir=null");
+        assertThat(parseOptions(environment, "worker", "--data-dir=spill")).contains("--kafka=real");
+        assertThat(parseOptions(environment, "verify")).contains("--kafka=real");
+    }
+
+    @Test
     void readsFirstKeyAfterByteOrderMark() throws IOException {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "\uFEFFprefix=staging\r\n");
         assertThat(parseOptions(Map.of(), "worker", "--config=" + file)).contains("--prefix=staging");

@@ -240,7 +240,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         Scope newTerm = new Scope(environment.scheduler(), failure -> retryLater(failure, this::pollLease));
         term = newTerm;
         newTerm.addCloseAction(() -> leader = null);
-        CompletableFuture<LogWriter> opened = CatalogLog.openWriter(environment.log(), environment.namespace());
+        CompletableFuture<LogWriter> opened = catalogLog.openWriter(environment.namespace());
         newTerm.whenDone(newTerm.adoptResource(opened, LogWriter::close), logWriter -> {
             CatalogWriter writer = new CatalogWriter(newTerm, catalogLog, logWriter, environment.namespace());
             writer.renewLease();

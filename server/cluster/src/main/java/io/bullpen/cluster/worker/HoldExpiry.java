@@ -73,7 +73,8 @@ final class HoldExpiry {
 
     private CompletableFuture<Void> endHold(long version) {
         LOGGER.warn("No coordinator leads; ending the hold at catalog version {}", version);
-        return CatalogLog.openWriter(log, namespace)
+        return catalogLog
+                .openWriter(namespace)
                 .thenComposeAsync(
                         writer -> catalogLog
                                 .readToEnd()

@@ -48,6 +48,8 @@ class DataflowMergeTest extends CatchUpFixture {
         startCluster("off");
         runFeed(3000);
         delayOutput("totals", 200_000);
+        // Until the primary is 2 s behind, a merge into it is allowed.
+        runFeed(3000);
         execute("CREATE QUERY fast WITH ('start' = 'earliest') AS " + TOTALS);
         for (int second = 0; second < 190; second++) {
             runFeed(100);

@@ -19,6 +19,7 @@ import io.bullpen.simulation.SimulatedProcess;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,10 @@ class ForeignClusterTest extends ClusterFixture {
         LogPartition catalog = Namespace.DEFAULT.getCatalogPartition();
         copiedLog.ensureTopic(catalog.topic(), 1);
         copiedLog.ensureTopic(Namespace.DEFAULT.getPositionPartition().topic(), 1);
+        // A coordinator that finds no lease at all would lead at once.
+        LogPartition lease = Namespace.DEFAULT.getLeasePartition();
+        copiedLog.ensureTopic(lease.topic(), 1);
+        copiedLog.appendRecord(lease, null, null, Map.of());
         RecordCursor records = log.readCommitted(catalog, 0).records();
         while (records.advance()) {
             copiedLog.appendRecord(catalog, records.getKey(), records.getValue(), records.listHeaders());
@@ -98,6 +103,16 @@ class ForeignClusterTest extends ClusterFixture {
 
         assertThat(copy.isLeader()).isTrue();
         assertThat(copy.getStatus().workers()).isEmpty();
+    }
+
+    /** Another cluster's broker at the same address has a catalog topic with another ID. */
+    @Test
+    void exitsWhenCatalogTopicIsReplaced() {
+        String topic = Namespace.DEFAULT.getCatalogPartition().topic();
+        log.deleteTopic(topic);
+        log.ensureTopic(topic, 1);
+
+        assertThatThrownBy(() -> simulator.runFor(20_000)).rootCause().hasMessageContaining("another cluster");
     }
 
     private SqlEngine createEngine(Coordinator coordinator) {
