@@ -105,10 +105,7 @@ public record Catalog(
 
     /** Returns the time before which the definition that writes {@code topic} must not end, because a failure has left it partial. */
     public long findEarliestEndNanos(String topic) {
-        return findFailure(topic)
-                .filter(failure -> !failure.topicDeleted())
-                .map(QueryFailure::computeEndNanos)
-                .orElse(Long.MIN_VALUE);
+        return findFailure(topic).map(QueryFailure::computeEndNanos).orElse(Long.MIN_VALUE);
     }
 
     /**
@@ -226,8 +223,17 @@ public record Catalog(
         return times;
     }
 
-    /** Returns the time of the pending merge that a dataflow must not pass, or {@code Long.MAX_VALUE}. */
+    /** Returns the time of the pending merge or planned switch that a dataflow must not pass, or {@code Long.MAX_VALUE}. */
     public long findStopNanos(int dataflowId) {
+        return queries.values().stream()
+                .filter(entry -> entry.getPlannedSwitchNanos() < Long.MAX_VALUE)
+                .filter(entry -> entry.dataflowId() == dataflowId
+                        || QueryLineage.of(this, entry).getLastWriter().dataflowId() == dataflowId)
+                .mapToLong(QueryEntry::getPlannedSwitchNanos)
+                .reduce(findPendingMergeNanos(dataflowId), Math::min);
+    }
+
+    private long findPendingMergeNanos(int dataflowId) {
         return dataflows.values().stream()
                 .flatMap(dataflow -> dataflow.merges().stream()
                         .filter(merge -> dataflow.id() == dataflowId || merge.sourceId() == dataflowId))

@@ -62,7 +62,10 @@ final class CatalogBuilder {
                 nextId = Math.max(nextId, entry.id() + 1);
             }
             case SourceGap gap -> gaps.add(gap);
-            case QueryFailure failure -> failures.add(failure);
+            case QueryFailure failure -> {
+                failures.removeIf(earlier -> earlier.markReported().equals(failure));
+                failures.add(failure);
+            }
             case HistoryEntry entry -> history = entry.appendTo(history);
             case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
             case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->

@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.logical.ResultTiming;
@@ -11,6 +12,7 @@ import io.bullpen.plan.logical.ResultTiming.DelayedWindow;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.WindowStarts;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,10 +102,13 @@ public final class CutTimes {
      * omit or repeat left rows. Branches correspond in their order, and some can be added or else removed.
      */
     public static boolean haveEqualDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        List<Long> oldDelays = ResultTiming.listDelayNanos(oldPlan.root());
-        List<Long> newDelays = ResultTiming.listDelayNanos(newPlan.root());
         return oldPlan.root().getDelayNanos() == newPlan.root().getDelayNanos()
-                && (isSubsequence(oldDelays, newDelays) || isSubsequence(newDelays, oldDelays));
+                && haveMatchingBranches(oldPlan, newPlan, ResultTiming::listDelayNanos);
+    }
+
+    /** Is {@link #haveEqualDelays} for the gaps of sessions. Sessions of some keys are open at any time, so no boundary helps. */
+    public static boolean haveEqualSessionGaps(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return haveMatchingBranches(oldPlan, newPlan, ResultTiming::listSessionGapNanos);
     }
 
     /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */
@@ -150,6 +155,13 @@ public final class CutTimes {
                         .mapToObj(branches::get))
                 .flatMap(branch -> branch.windows().stream())
                 .toList();
+    }
+
+    private static boolean haveMatchingBranches(
+            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<Long>> property) {
+        List<Long> oldValues = property.apply(oldPlan.root());
+        List<Long> newValues = property.apply(newPlan.root());
+        return isSubsequence(oldValues, newValues) || isSubsequence(newValues, oldValues);
     }
 
     private static boolean isSubsequence(List<?> part, List<?> whole) {

@@ -80,6 +80,11 @@ public record QueryEntry(
         return Objects.requireNonNullElse(transfer.resetNanos(), Long.MIN_VALUE);
     }
 
+    /** Returns {@link StateTransfer#switchNanos} while this version is rebuilding, or else {@code Long.MAX_VALUE}. */
+    public long getPlannedSwitchNanos() {
+        return isRebuilding() ? Objects.requireNonNullElse(transfer.switchNanos(), Long.MAX_VALUE) : Long.MAX_VALUE;
+    }
+
     public boolean runsAt(long timeNanos) {
         return getEntryNanos() <= timeNanos && timeNanos < endNanos;
     }

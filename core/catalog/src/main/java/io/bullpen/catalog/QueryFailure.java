@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param positions for each output from the error output on, the position below which it is committed
  * @param plannedEndNanos the end that the version with the output had before it failed
  * @param intermediateEnds by ID, the ends that the versions between that one and the current one had
+ * @param reported true if a statement has failed because of it, so that the next one tries to complete the output again
  */
 @Stored("QueryFailure")
 public record QueryFailure(
@@ -35,8 +36,33 @@ public record QueryFailure(
         long plannedEndNanos,
 
         @Stored(value = "intermediateEnds", defaultJson = "{}")
-        SortedMap<Integer, Long> intermediateEnds)
+        SortedMap<Integer, Long> intermediateEnds,
+
+        @Stored(value = "reported", defaultJson = "false") boolean reported)
         implements CatalogChange {
+
+    public QueryFailure markReported() {
+        return new QueryFailure(
+                topic,
+                reason,
+                startNanos,
+                lastVersionId,
+                topicDeleted,
+                positions,
+                plannedEndNanos,
+                intermediateEnds,
+                /* reported= */ true);
+    }
+
+    /** Returns true if the partitions of the result topic do not end at one event time. */
+    public boolean hasPartialResults() {
+        List<Position> ends = positions.stream()
+                .skip(-StandingQuery.ERROR_OUTPUT)
+                .map(position -> Position.max(position, Position.atTime(startNanos)))
+                .distinct()
+                .toList();
+        return ends.size() > 1 || ends.stream().anyMatch(end -> end.roundUpToTime() > end.timeNanos());
+    }
 
     public Position getPosition(int output) {
         return positions.get(output - StandingQuery.ERROR_OUTPUT);

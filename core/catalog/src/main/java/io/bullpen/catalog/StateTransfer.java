@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param savedAtEnd true if the tasks write a {@link SavedState} when they pass its end
  * @param resetNanos the start of the last version up to this one that discarded the query's state, or else
  *     {@code Long.MIN_VALUE}; null if the release that recorded this version did not store it
+ * @param switchNanos for a rebuild that could not merge, the time at which it is to take the output; otherwise null
  */
 public record StateTransfer(
         @Stored("entryNanos") long entryNanos,
@@ -18,20 +19,27 @@ public record StateTransfer(
         @Stored("savedAtEnd") boolean savedAtEnd,
 
         @Stored(value = "resetNanos", defaultJson = "null") @Nullable
-        Long resetNanos) {
-    public static final StateTransfer NONE = new StateTransfer(Long.MIN_VALUE, null, false, Long.MIN_VALUE);
+        Long resetNanos,
+
+        @Stored(value = "switchNanos", defaultJson = "null") @Nullable
+        Long switchNanos) {
+    public static final StateTransfer NONE = new StateTransfer(Long.MIN_VALUE, null, false, Long.MIN_VALUE, null);
 
     static final String NONE_JSON = "{\"entryNanos\":" + Long.MIN_VALUE + ",\"source\":null,\"savedAtEnd\":false}";
 
     public StateTransfer withEntry(long newEntryNanos, @Nullable SavedState newSource) {
-        return new StateTransfer(newEntryNanos, newSource, savedAtEnd, resetNanos);
+        return new StateTransfer(newEntryNanos, newSource, savedAtEnd, resetNanos, switchNanos);
     }
 
     public StateTransfer withReset(long newResetNanos) {
-        return new StateTransfer(entryNanos, source, savedAtEnd, newResetNanos);
+        return new StateTransfer(entryNanos, source, savedAtEnd, newResetNanos, switchNanos);
+    }
+
+    public StateTransfer withSwitch(long newSwitchNanos) {
+        return new StateTransfer(entryNanos, source, savedAtEnd, resetNanos, newSwitchNanos);
     }
 
     StateTransfer withSavedAtEnd(boolean newSavedAtEnd) {
-        return new StateTransfer(entryNanos, source, newSavedAtEnd, resetNanos);
+        return new StateTransfer(entryNanos, source, newSavedAtEnd, resetNanos, switchNanos);
     }
 }

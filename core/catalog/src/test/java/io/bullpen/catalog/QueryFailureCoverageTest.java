@@ -17,7 +17,8 @@ class QueryFailureCoverageTest {
             false,
             List.of(Position.BEGINNING, Position.atTime(20)),
             QueryEntry.NO_END,
-            new TreeMap<>());
+            new TreeMap<>(),
+            /* reported= */ false);
 
     @ParameterizedTest
     @CsvSource({"7, 10, true", "8, 10, false", "8, 11, true", "8, 20, true", "8, 21, false"})

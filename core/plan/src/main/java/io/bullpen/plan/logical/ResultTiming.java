@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -41,13 +42,12 @@ public record ResultTiming(List<DelayedWindow> windows) {
 
     /** Returns, for each scan that is the start of a branch, the time by which joins delay the results of its rows. */
     public static List<Long> listDelayNanos(LogicalNode node) {
-        if (node instanceof ScanNode) {
-            return List.of(0L);
-        }
-        return listResultInputs(node).stream()
-                .flatMap(input -> listDelayNanos(input).stream())
-                .map(delayNanos -> delayNanos + getOwnDelayNanos(node))
-                .toList();
+        return sumByBranch(node, ResultTiming::getOwnDelayNanos);
+    }
+
+    /** Is {@link #listDelayNanos} for sessions, whose results follow their last rows by their gap. */
+    public static List<Long> listSessionGapNanos(LogicalNode node) {
+        return sumByBranch(node, other -> other instanceof SessionAggregateNode sessions ? sessions.gapNanos() : 0);
     }
 
     /** Returns the earliest time from which this branch can have no result before {@code timeNanos}. */
@@ -70,6 +70,16 @@ public record ResultTiming(List<DelayedWindow> windows) {
                                 .map(earlier -> new DelayedWindow(earlier.window(), earlier.delayNanos() + delayNanos)),
                         laterWindows.stream().map(window -> new DelayedWindow(window, 0)))
                 .toList());
+    }
+
+    private static List<Long> sumByBranch(LogicalNode node, ToLongFunction<LogicalNode> term) {
+        if (node instanceof ScanNode) {
+            return List.of(0L);
+        }
+        return listResultInputs(node).stream()
+                .flatMap(input -> sumByBranch(input, term).stream())
+                .map(sum -> sum + term.applyAsLong(node))
+                .toList();
     }
 
     private static List<LogicalNode> listResultInputs(LogicalNode node) {

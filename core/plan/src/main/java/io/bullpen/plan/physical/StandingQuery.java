@@ -4,6 +4,7 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.SourcePartitioning;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     two dataflows can be combined without a conflict.
  * @param namingCohort if it has resumed from saved state, the cohort from which the column names in that state derive
  * @param schemaId the ID of the schema of its results, if {@code format} uses a registry
+ * @param inheritedRouting that of the version which it succeeds, or null if the routing follows from {@code plan}
  */
 public record StandingQuery(
         @Stored("id") int id,
@@ -33,7 +35,10 @@ public record StandingQuery(
         @Stored(value = "namingCohort", defaultJson = "null") @Nullable
         Integer namingCohort,
 
-        @Stored(value = "schemaId", defaultJson = "0") int schemaId) {
+        @Stored(value = "schemaId", defaultJson = "0") int schemaId,
+
+        @Stored(value = "inheritedRouting", defaultJson = "null") @Nullable
+        ResultRouting inheritedRouting) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
@@ -56,7 +61,19 @@ public record StandingQuery(
             Strategy strategy,
             DataFormat format,
             int partitionCount) {
-        this(id, name, plan, startNanos, strategy, Placement.DEFAULT, format, partitionCount, PRIMARY_COHORT, null, 0);
+        this(
+                id,
+                name,
+                plan,
+                startNanos,
+                strategy,
+                Placement.DEFAULT,
+                format,
+                partitionCount,
+                PRIMARY_COHORT,
+                null,
+                0,
+                null);
     }
 
     public StandingQuery withCohort(int newCohort) {
@@ -84,6 +101,10 @@ public record StandingQuery(
         return copyWith(copy -> copy.schemaId = newSchemaId);
     }
 
+    public StandingQuery withInheritedRouting(@Nullable ResultRouting routing) {
+        return copyWith(copy -> copy.inheritedRouting = routing);
+    }
+
     public StandingQuery withPlan(LogicalPlan newPlan) {
         return copyWith(copy -> copy.plan = newPlan);
     }
@@ -104,8 +125,9 @@ public record StandingQuery(
             return 0;
         }
         int firstTask = KeyGroups.getOwner(KeyGroups.getFirst(Math.max(output, 0), partitionCount), taskCount);
-        int rotationLimit =
-                plan.findStream().partitioning() == null ? taskCount : Math.max(1, taskCount / partitionCount);
+        SourcePartitioning partitioning =
+                inheritedRouting == null ? plan.findStream().partitioning() : inheritedRouting.partitioning();
+        int rotationLimit = partitioning == null ? taskCount : Math.max(1, taskCount / partitionCount);
         return (firstTask + Math.floorMod(name.hashCode(), rotationLimit)) % taskCount;
     }
 
@@ -123,7 +145,8 @@ public record StandingQuery(
                 partitionCount,
                 copy.cohort,
                 copy.namingCohort,
-                copy.schemaId);
+                copy.schemaId,
+                copy.inheritedRouting);
     }
 
     /** The components that can change. */
@@ -137,5 +160,8 @@ public record StandingQuery(
         Integer namingCohort = namingCohort();
 
         int schemaId = schemaId();
+
+        @Nullable
+        ResultRouting inheritedRouting = inheritedRouting();
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.lifecycle.query;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
@@ -8,10 +9,12 @@ import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.ValueText;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -28,8 +31,9 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
         /** The current definition with its state, which writes the missing rows of that definition itself. */
         SAME_DEFINITION,
         OTHER_DEFINITION,
-        /** Nothing, or a version with empty state. Only this can follow an output that remains partial. */
-        GAP
+        /** A version with empty state. The user has asked for a gap, so only this can follow an output that remains partial. */
+        GAP,
+        NONE
     }
 
     /** The output that {@code definition} had, up to {@code endNanos}, before the failure. */
@@ -45,32 +49,35 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
         QueryEntry writer = QueryLineage.of(context.catalog(), current).getLastWriter();
         long endNanos = context.catalog().findEarliestEndNanos(current.topic());
         if (writer.endNanos() >= endNanos) {
+            if (successor == Successor.GAP || successor == Successor.NONE) {
+                checkCompleted(writer, endNanos);
+            }
             return statement.get();
         }
         QueryFailure failure = context.catalog().findFailure(current.topic()).orElseThrow();
         Remainder remainder = findRemainder(failure, writer);
-        if (successor == Successor.SAME_DEFINITION && remainder.definition().equals(current)) {
+        boolean continues = successor == Successor.SAME_DEFINITION || successor == Successor.OTHER_DEFINITION;
+        if ((successor == Successor.SAME_DEFINITION && remainder.definition().equals(current))
+                || (failure.topicDeleted() && !continues)) {
             return statement.get();
         }
+        boolean required =
+                continues || (successor == Successor.NONE && awaitsCompletion(writer) && !wasAccepted(failure));
         return CompletableFuture.allOf()
                 .thenCompose(_ -> {
-                    if (isFailedCompletion(failure)) {
-                        throw new QueryException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "query \"%s\" cannot write its last results, because %s; correct that and resume it first, or %s"
-                                        .formatted(current.query().name(), failure.reason(), formatGapRemedy()));
+                    if (isFailedCompletion(failure)
+                            && !failure.reported()
+                            && !context.control().isDryRun()) {
+                        return reportFailure(failure, required);
                     }
-                    return addVersion(
-                            remainder.definition(),
-                            Math.min(endNanos, remainder.endNanos()),
-                            successor != Successor.GAP);
+                    return addVersion(remainder.definition(), Math.min(endNanos, remainder.endNanos()), continues);
                 })
                 .<Catalog>thenApply(_ -> {
                     throw new CatalogChangedException();
                 })
                 .exceptionallyComposeAsync(
                         problem -> {
-                            if (successor != Successor.GAP || !isPermanent(problem)) {
+                            if (required || !isPermanent(problem)) {
                                 return CompletableFuture.failedFuture(problem);
                             }
                             context.notices()
@@ -82,6 +89,47 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                             return statement.get();
                         },
                         context.executor());
+    }
+
+    /** Fails until {@code writer} has committed the missing rows, because it may still fail to. A session then repeats the statement. */
+    private void checkCompleted(QueryEntry writer, long endNanos) {
+        DataflowEntry dataflow = CatalogLookup.getDataflow(context.catalog(), writer);
+        if (writer.outputStartNanos() < endNanos
+                && awaitsCompletion(writer)
+                && !context.control().isDryRun()
+                && context.control().getStatus().findPublishedNanos(dataflow) < endNanos) {
+            throw StoppedWriters.refuseStatement(writer);
+        }
+    }
+
+    /** A dataflow that has stopped for good writes nothing more, and dropping its queries is one of the remedies. */
+    private boolean awaitsCompletion(QueryEntry writer) {
+        return context.catalog()
+                        .findFailure(writer.topic())
+                        .filter(failure -> !failure.topicDeleted() && failure.hasPartialResults())
+                        .isPresent()
+                && CatalogLookup.getDataflow(context.catalog(), writer).error() == null;
+    }
+
+    /** Returns true if the user has accepted a gap for the same cause. Otherwise a lasting cause would prevent any drop. */
+    private boolean wasAccepted(QueryFailure failure) {
+        return context.catalog().failures().stream()
+                .anyMatch(earlier -> earlier.topic().equals(failure.topic())
+                        && earlier.reason().equals(failure.reason())
+                        && isFailedCompletion(earlier)
+                        && !earlier.reported()
+                        && earlier.computeEndNanos() <= current.getResetNanos());
+    }
+
+    /** Returns a failed future. If that {@code failsStatement}, the next statement makes another attempt. */
+    private CompletableFuture<Catalog> reportFailure(QueryFailure failure, boolean failsStatement) {
+        return context.recordChanges(failsStatement ? List.of(failure.markReported()) : List.of())
+                .thenApply(_ -> {
+                    throw new QueryException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "query \"%s\" cannot write its last results, because %s; correct that and repeat the statement, or %s"
+                                    .formatted(current.query().name(), failure.reason(), formatGapRemedy()));
+                });
     }
 
     /** Replacements can have taken effect in some partitions, so that several definitions have rows to write in turn. */

@@ -36,7 +36,7 @@ public final class QueryRemoval {
             return endQuery(context, statement, dropped);
         }
         return new FailedOutput(context, dropped)
-                .completeBefore(FailedOutput.Successor.GAP, () -> endQuery(context, statement, dropped));
+                .completeBefore(FailedOutput.Successor.NONE, () -> endQuery(context, statement, dropped));
     }
 
     private static CompletableFuture<Catalog> endQuery(

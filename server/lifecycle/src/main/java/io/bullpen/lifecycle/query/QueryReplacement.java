@@ -9,12 +9,15 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.TypeKind;
+import io.bullpen.dataflow.graph.output.ResultKeys;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
@@ -47,14 +50,18 @@ final class QueryReplacement {
         QuerySuccession succession = new QuerySuccession(
                 recording, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
         FailedOutput output = new FailedOutput(context, old);
-        return (discardsState
-                        ? output.completeBefore(
-                                FailedOutput.Successor.GAP, () -> succession.continueWithoutState(tails))
-                        : output.completeBefore(
-                                old.query().plan().equals(draft.plan())
-                                        ? FailedOutput.Successor.SAME_DEFINITION
-                                        : FailedOutput.Successor.OTHER_DEFINITION,
-                                succession::continueWithState))
+        CompletableFuture<Void> topic =
+                old.suspension() == null ? CompletableFuture.allOf() : OutputTopics.restoreResultTopic(context, old);
+        return topic.thenComposeAsync(
+                        _ -> discardsState
+                                ? output.completeBefore(
+                                        FailedOutput.Successor.GAP, () -> succession.continueWithoutState(tails))
+                                : output.completeBefore(
+                                        old.query().plan().equals(draft.plan())
+                                                ? FailedOutput.Successor.SAME_DEFINITION
+                                                : FailedOutput.Successor.OTHER_DEFINITION,
+                                        succession::continueWithState),
+                        context.executor())
                 .thenApply(catalog -> {
                     context.notices()
                             .accept("the new definition of \"%s\" applies %s"
@@ -89,6 +96,7 @@ final class QueryReplacement {
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
         checkDelays(old, draft);
+        checkKeyTypes(old.query(), draft);
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(
@@ -104,10 +112,32 @@ final class QueryReplacement {
     }
 
     private static void checkDelays(QueryEntry old, QueryDraft draft) {
-        if (!draft.options().discardsState()
-                && !CutTimes.haveEqualDelays(old.query().plan(), draft.plan())) {
-            throw refuseChange("join delay", formatDelays(old.query().plan()), formatDelays(draft.plan()));
+        if (draft.options().discardsState()) {
+            return;
         }
+        LogicalPlan oldPlan = old.query().plan();
+        if (!CutTimes.haveEqualDelays(oldPlan, draft.plan())) {
+            throw refuseChange("join delay", formatDelays(oldPlan), formatDelays(draft.plan()));
+        }
+        if (!CutTimes.haveEqualSessionGaps(oldPlan, draft.plan())) {
+            throw refuseChange("session gap", formatSessionGaps(oldPlan), formatSessionGaps(draft.plan()));
+        }
+    }
+
+    /** Keys of different types can have equal record keys but different hashes, and so be in two partitions. */
+    private static void checkKeyTypes(StandingQuery old, QueryDraft draft) {
+        if (old.partitionCount() > 1) {
+            List<TypeKind> oldKinds = ResultKeys.listHashedKinds(old);
+            List<TypeKind> newKinds = ResultKeys.listHashedKinds(draft.toQuery(old.id(), old.startNanos()));
+            checkUnchanged("result key types", oldKinds, oldKinds.size() == newKinds.size() ? newKinds : null);
+        }
+    }
+
+    private static String formatSessionGaps(LogicalPlan plan) {
+        return ResultTiming.listSessionGapNanos(plan.root()).stream()
+                .map(gapNanos ->
+                        gapNanos == 0 ? "none" : Duration.ofNanos(gapNanos).toString())
+                .collect(Collectors.joining(" and "));
     }
 
     private static String formatStreams(LogicalPlan plan) {

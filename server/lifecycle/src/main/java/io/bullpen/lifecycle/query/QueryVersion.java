@@ -9,8 +9,10 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StateTransfer;
+import io.bullpen.dataflow.graph.output.ResultKeys;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.plan.physical.QueryLimits;
+import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.sql.QueryOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param predecessorChanges the changes that end the previous version
  * @param ending gives the entry its end, if that is known in advance
  * @param resetNanos the {@link StateTransfer#resetNanos} that it inherits, or null if it discards the state itself
+ * @param routing that of the earlier versions, or null if there are none
  */
 record QueryVersion(
         QueryDraft draft,
@@ -39,7 +42,8 @@ record QueryVersion(
         long predecessorEndNanos,
         List<CatalogChange> predecessorChanges,
         UnaryOperator<QueryEntry> ending,
-        @Nullable Long resetNanos) {
+        @Nullable Long resetNanos,
+        @Nullable ResultRouting routing) {
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
         SortedMap<String, String> options = new TreeMap<>(draft.options().written());
@@ -53,7 +57,8 @@ record QueryVersion(
                 Long.MIN_VALUE,
                 List.of(),
                 UnaryOperator.identity(),
-                Long.MIN_VALUE);
+                Long.MIN_VALUE,
+                null);
     }
 
     /** Succeeds {@code old}, with the output from {@code endNanos}. Options that {@code draft} omits are inherited. */
@@ -72,18 +77,28 @@ record QueryVersion(
                 endNanos,
                 endings,
                 UnaryOperator.identity(),
-                old.getResetNanos());
+                old.getResetNanos(),
+                ResultKeys.findRouting(old.query()));
     }
 
     QueryVersion withEnding(UnaryOperator<QueryEntry> newEnding) {
         return new QueryVersion(
-                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, newEnding, resetNanos);
+                draft,
+                topic,
+                owner,
+                options,
+                limits,
+                predecessorEndNanos,
+                predecessorChanges,
+                newEnding,
+                resetNanos,
+                routing);
     }
 
     /** Returns this version as one before whose start no later version counts a row. */
     QueryVersion withReset() {
         return new QueryVersion(
-                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, ending, null);
+                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, ending, null, routing);
     }
 
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
@@ -113,7 +128,7 @@ record QueryVersion(
 
     QueryEntry toEntry(int id, DataflowEntry dataflow, long startNanos, List<SourcePoint> startPoints) {
         return ending.apply(new QueryEntry(
-                draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()),
+                draft.toQuery(id, startNanos).withCohort(dataflow.getCohort()).withInheritedRouting(routing),
                 dataflow.id(),
                 QueryEntry.NO_END,
                 topic,

@@ -57,7 +57,7 @@ record StoppedWriters(ChangeContext context, QueryLineage lineage) {
         return CatalogLookup.getDataflow(context.catalog(), entry);
     }
 
-    private static QueryException refuseStatement(QueryEntry writer) {
+    static QueryException refuseStatement(QueryEntry writer) {
         return new QueryException(
                 SqlState.OBJECT_IN_USE,
                 "query \"%s\" is still storing its results and state from before its suspension; check SHOW WORKERS and try again"

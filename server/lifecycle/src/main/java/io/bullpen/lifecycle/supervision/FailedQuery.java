@@ -93,9 +93,7 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
     private QueryFailure describeFailure(Catalog catalog, QueryEntry first, List<QueryEntry> unfinished) {
         List<Position> positions = IntStream.range(
                         StandingQuery.ERROR_OUTPUT, first.query().partitionCount())
-                .mapToObj(output -> topicDeleted && output != StandingQuery.ERROR_OUTPUT
-                        ? Position.BEGINNING
-                        : findCommittedPosition(catalog, unfinished, output))
+                .mapToObj(output -> findCommittedPosition(catalog, unfinished, output))
                 .toList();
         int lastVersionId =
                 QueryLineage.of(catalog, first).versions().getLast().query().id();
@@ -107,7 +105,8 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
                 topicDeleted,
                 positions,
                 first.endNanos(),
-                collectIntermediateEnds(catalog, first, unfinished));
+                collectIntermediateEnds(catalog, first, unfinished),
+                /* reported= */ false);
     }
 
     /** Includes the intermediate versions of an earlier failure whose output no version has taken yet. */

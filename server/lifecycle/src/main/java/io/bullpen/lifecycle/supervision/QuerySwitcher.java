@@ -7,40 +7,69 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Completes the replacements that rebuild their state. The old version has the output until a merge has brought both
  * into one dataflow, where they have the same writers. It also ends the rebuilds that a statement has abandoned.
+ *
+ * <p>If the merge fails, both dataflows stop at the next window boundary instead. The new version takes the output once
+ * the old one's is committed up to there, so its writers cannot overtake the old ones.
  */
 record QuerySwitcher(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 100;
 
     void start() {
-        term.repeatWithDelay(POLL_MILLIS, () -> {
-            Catalog catalog = control.getCatalog();
-            return Futures.collectAll(catalog.queries().values().stream()
-                    .filter(entry -> isAbandoned(entry) || succeedsWriterIn(catalog, entry, entry.dataflowId()))
-                    .map(QueryEntry::dataflowId)
-                    .distinct()
-                    .map(id -> control.recordAtCut(
-                            dataflow -> dataflow.id() == id, (latest, cutNanos) -> listChanges(latest, id, cutNanos)))
-                    .toList());
-        });
+        term.repeatForEach(
+                () -> POLL_MILLIS,
+                () -> listDataflowsToChange(control.getCatalog()),
+                id -> control.recordAtCut(
+                        dataflow -> dataflow.id() == id, (latest, cutNanos) -> listChanges(latest, id, cutNanos)));
+        term.repeatWithDelay(
+                POLL_MILLIS,
+                () -> listPlannedSwitches(control.getCatalog()).isEmpty()
+                        ? CompletableFuture.allOf()
+                        : control.recordChanges(this::listPlannedSwitches));
+    }
+
+    private static List<Integer> listDataflowsToChange(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> isAbandoned(entry) || succeedsWriterIn(catalog, entry, entry.dataflowId()))
+                .map(QueryEntry::dataflowId)
+                .distinct()
+                .toList();
+    }
+
+    private List<CatalogChange> listPlannedSwitches(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> entry.getPlannedSwitchNanos() < Long.MAX_VALUE)
+                .filter(entry -> entry.getPlannedSwitchNanos()
+                        <= control.getStatus()
+                                .findCommittedNanos(CatalogLookup.getDataflow(catalog, getWriter(catalog, entry))))
+                .flatMap(entry -> listSwitch(catalog, entry, entry.getPlannedSwitchNanos()).stream())
+                .toList();
     }
 
     /**
-     * Returns the switches at the time of a merge that is being canceled, so that state which is too large to merge does
+     * Records or plans the switches of a merge that is being canceled, so that state which is too large to merge does
      * not delay them. Dataflow {@code primaryId} must have committed its output up to that time.
      */
     static List<CatalogChange> listSwitchesAt(Catalog catalog, int primaryId, Merge merge) {
         return catalog.listQueries(merge.sourceId()).stream()
-                .filter(entry -> succeedsWriterIn(catalog, entry, primaryId)
-                        && findSwitchNanos(catalog, entry, merge.timeNanos()) == merge.timeNanos())
-                .flatMap(entry -> listSwitch(catalog, entry, merge.timeNanos()).stream())
+                .filter(entry -> succeedsWriterIn(catalog, entry, primaryId))
+                .flatMap(entry -> {
+                    long cutNanos = merge.timeNanos();
+                    long switchNanos = findSwitchNanos(catalog, entry, cutNanos);
+                    return switchNanos == cutNanos
+                            ? listSwitch(catalog, entry, cutNanos).stream()
+                            : Stream.of(entry.withState(
+                                    entry.query(), entry.transfer().withSwitch(switchNanos)));
+                })
                 .toList();
     }
 

@@ -8,6 +8,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -87,7 +88,7 @@ class QueryFailureTest extends ClusterFixture {
         failWithPartialOutput();
         log.setWritable(TOPIC, true);
 
-        execute("DROP QUERY sums");
+        executeAfterCompletion("DROP QUERY sums");
         runFeed(8000);
 
         assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
@@ -229,17 +230,19 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
-    void continuesOnlyAfterAGapIfTheOutputCannotBeCompleted() {
+    void completesTheOutputBeforeAGapAfterAnEarlierAttemptHasFailed() {
         failWithPartialOutput();
 
         assertThatThrownBy(() -> executeAfterCompletion("CREATE OR REPLACE QUERY sums AS " + TOTALS))
                 .hasStackTraceContaining("cannot write its last results");
         log.setWritable(TOPIC, true);
-        execute("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS " + TOTALS);
+        executeAfterCompletion("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS " + TOTALS);
         runFeed(5000);
 
         assertOutputIsCurrent("sums");
-        assertThat(verifyOutput().formatText()).contains("Query \"sums\" was not compared", "denies writes");
+        assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().omissions()).isEmpty();
     }
 
     @Test
@@ -295,6 +298,85 @@ class QueryFailureTest extends ClusterFixture {
         assertOutputIsCurrent("sums");
         assertOutputEqualsReference();
         assertThat(verifyOutput().rowCounts().get("sums")).isGreaterThan(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER QUERY sums RESUME", "CREATE OR REPLACE QUERY sums AS " + TOTALS})
+    void repeatsNoRowOfADeletedTopic(String statement) {
+        commitInOneWriter();
+        int deletedCount = countRecords(TOPIC);
+        log.deleteTopic(TOPIC);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "was deleted");
+
+        executeAfterCompletion(statement);
+        runFeed(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
+        assertThat(deletedCount + countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void refusesADropUntilEveryPartitionIsComplete() {
+        failWithPartialOutput();
+
+        assertThatThrownBy(() -> executeAfterCompletion("DROP QUERY sums"))
+                .hasStackTraceContaining("cannot write its last results");
+        assertThat(getProgress("sums").formatState()).isEqualTo("failed");
+
+        log.setWritable(TOPIC, true);
+        executeAfterCompletion("DROP QUERY sums");
+        assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K4", message = "marker rows of the dropped query")
+    void completesEveryPartitionOfADroppedQueryThatFails() {
+        commitInOneWriter();
+        execute("DROP QUERY sums");
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        runFeed(5000);
+        log.setWritable(TOPIC, true);
+        runFeed(10_000);
+
+        assertThat(countMarkerRows()).as("marker rows of the dropped query").isEqualTo(MARKER_COUNT);
+    }
+
+    @Test
+    void refusesADropIfRetentionHasRemovedTheMissingRows() {
+        failWithPartialOutput();
+        expireEvents((int) log.listOffsets("events").getFirst().end() - 40);
+
+        assertThatThrownBy(() -> execute("DROP QUERY sums")).hasStackTraceContaining("retention has removed");
+        execute("ALTER QUERY sums RESUME WITH ('start' = 'latest')");
+        execute("DROP QUERY sums");
+    }
+
+    @Test
+    void verifiesAQueryWhoseGapBeginsAtAnotherTimeInEachPartition() {
+        failWithPartialOutput();
+
+        executeAfterCompletion("ALTER QUERY sums RESUME WITH ('start' = 'latest')");
+        log.setWritable(TOPIC, true);
+        runFeed(5000);
+
+        assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
+    }
+
+    @Test
+    void dropsAQueryWhoseTopicStaysUnwritableAfterAGap() {
+        failWithPartialOutput();
+
+        executeAfterCompletion("ALTER QUERY sums RESUME WITH ('start' = 'latest')");
+        assertFailsAlone("sums", "denies writes");
+        executeAfterCompletion("DROP QUERY sums");
+        runFeed(10_000);
+
+        assertThat(getCatalog().queries()).hasSize(1);
     }
 
     @Test
@@ -368,6 +450,14 @@ class QueryFailureTest extends ClusterFixture {
 
     /** Revokes the permission when one writer has committed its marker rows, and the other has not sent its own. */
     private void failWithPartialOutput() {
+        commitInOneWriter();
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
+    }
+
+    private void commitInOneWriter() {
         String slowWriter =
                 Namespace.DEFAULT.getOutputWriterId(getProgress("sums").entry().dataflowId(), 1, 1);
         cluster.getProcess("worker").delayCommits(slowWriter, 3000);
@@ -376,10 +466,6 @@ class QueryFailureTest extends ClusterFixture {
         while (countMarkerRows() == 0) {
             runFeed(100);
         }
-        log.setWritable(TOPIC, false);
-        cluster.getProcess("worker").delayCommits("", 0);
-        assertFailsAlone("sums", "denies writes");
-        assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
     }
 
     private long countMarkerRows() {

@@ -149,6 +149,29 @@ class QueryReplacementTest extends ClusterFixture {
     }
 
     @Test
+    void switchesAtAWindowBoundaryAlthoughTheMergeTimesOut() {
+        String bars = """
+                SELECT name, SUM(row_count) OVER (PARTITION BY name ORDER BY window_time) AS bar_total FROM (
+                  SELECT name, window_time, COUNT(*) AS row_count
+                  FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '20' SECOND)
+                  GROUP BY name, window_start, window_end, window_time)""";
+        runBothDefinitions(TOTALS, bars);
+        execute("CREATE OR REPLACE QUERY actual AS " + bars);
+        cluster.getProcess("worker")
+                .delayCommits("bullpen.state." + getProgress("actual").entry().dataflowId(), 60_000);
+
+        runFeed(40_000);
+
+        assertThat(getCatalog().dataflows()).hasSize(2);
+        assertOutputIsCurrent("expected");
+        assertThat(readResults("actual"))
+                .filteredOn(row -> row.contains("bar_total"))
+                .hasSize(2)
+                .isSubsetOf(readResults("expected"));
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void abandonsARebuildWhenTheOldDefinitionIsRestored() {
         runBothDefinitions(TOTALS, TOTALS);
         execute("CREATE OR REPLACE QUERY actual AS " + DOUBLED);

@@ -213,6 +213,22 @@ class QuerySuccessionTest extends SuccessionFixture {
         assertThat(getCatalog().queries()).isEqualTo(before.queries());
     }
 
+    @Test
+    void refusesToChangeTheGapOfSessions() {
+        String sessions = """
+                SELECT name, COUNT(*) AS total
+                FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '5' SECOND)
+                GROUP BY name, window_start, window_end""";
+        execute("CREATE QUERY actual AS " + sessions);
+        runFeed(3000);
+
+        for (String sql : List.of(sessions.replace("'5'", "'2'"), sessions.replace("'5'", "'9'"), TOTALS, HOPS)) {
+            assertThatThrownBy(() -> replaceQuery(sql)).hasMessageContaining("cannot change the session gap");
+        }
+        replaceQuery(sessions.replace("COUNT(*)", "MAX(name)"));
+        resetQuery(TOTALS);
+    }
+
     private static String formatMarkouts(int... delaySeconds) {
         return formatUnion(IntStream.of(delaySeconds)
                 .mapToObj(delay -> formatJoin(ROWS, ROWS, delay))

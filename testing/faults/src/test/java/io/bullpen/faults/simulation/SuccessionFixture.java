@@ -154,9 +154,9 @@ abstract class SuccessionFixture extends ClusterFixture {
 
     private List<String> formatVersions() {
         return getCatalog().queries().values().stream()
-                .map(entry ->
-                        "\n" + entry.query().id() + ": start " + entry.query().startNanos() + ", output from "
-                                + entry.outputStartNanos() + " to " + entry.endNanos())
+                .map(entry -> "\n" + entry.query().id() + ": start "
+                        + entry.query().startNanos() + ", output from " + entry.outputStartNanos() + " to "
+                        + entry.endNanos() + ", " + entry.limits() + ", suspension: " + entry.suspension())
                 .toList();
     }
 }

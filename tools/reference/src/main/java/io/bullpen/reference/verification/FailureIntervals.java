@@ -4,12 +4,15 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.expression.TimeValues;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The intervals in which failed queries had committed output beyond their suspensions. The version that resumes computes
@@ -29,6 +32,32 @@ record FailureIntervals(Catalog catalog) {
                 .findFirst()
                 .map(failure -> "Query \"%s\" was not compared: it lacks results since it failed, because %s."
                         .formatted(query.getName(), failure.reason()));
+    }
+
+    /** Returns the failure that left results after the end of {@code entry} in some partitions, if no version has completed them. */
+    Optional<QueryFailure> findPartialFailure(QueryVersions query, QueryEntry entry) {
+        List<QueryEntry> writers = new QueryLineage(query.entries()).listWriters();
+        int index = writers.indexOf(entry);
+        Optional<QueryEntry> next = writers.stream().skip(index + 1L).findFirst();
+        int nextId = next.map(writer -> writer.query().id()).orElse(Integer.MAX_VALUE);
+        long nextStartNanos = next.map(QueryEntry::outputStartNanos).orElse(Long.MAX_VALUE);
+        return findLastFailure(entry.topic(), failure -> failure.lastVersionId() < nextId)
+                .filter(failure -> index >= 0
+                        && entry.endNanos() < failure.computeEndNanos()
+                        && failure.computeEndNanos() <= nextStartNanos);
+    }
+
+    /** Returns the failure whose positions tell which rows of {@code entry} were in a topic that has been deleted. */
+    Optional<QueryFailure> findDeletion(QueryEntry entry) {
+        return findLastFailure(entry.topic(), QueryFailure::topicDeleted)
+                .filter(failure -> !catalog.isCompletedBefore(failure, entry));
+    }
+
+    private Optional<QueryFailure> findLastFailure(String topic, Predicate<QueryFailure> selector) {
+        return catalog.failures().reversed().stream()
+                .filter(failure -> failure.topic().equals(topic))
+                .filter(selector)
+                .findFirst();
     }
 
     /** Returns true if the topic of {@code older} was deleted before {@code newer} began to write it. */
@@ -55,13 +84,14 @@ record FailureIntervals(Catalog catalog) {
                         entry.query().name().equals(name) && entry.topic().equals(topic));
     }
 
-    /** Returns true if versions with one plan and equal state have the output throughout the interval of {@code failure}, or to its end. */
+    /** Returns true if versions with one plan and equal state have the output throughout the interval of {@code failure}, or to its end or a gap. */
     private static boolean isRepeated(QueryFailure failure, QueryVersions query) {
         Set<LogicalPlan> plans = new HashSet<>();
         Set<Long> historyStarts = new HashSet<>();
         long coveredNanos = failure.startNanos();
-        for (QueryEntry entry : query.entries()) {
-            if (entry.hasOutput()
+        long endNanos = Long.MIN_VALUE;
+        for (QueryEntry entry : new QueryLineage(query.entries()).listWriters()) {
+            if (entry.outputStartNanos() < failure.computeEndNanos()
                     && entry.endNanos() >= failure.startNanos()
                     && coveredNanos < failure.computeEndNanos()) {
                 if (failure.isPlannedSwitch(entry.outputStartNanos())) {
@@ -69,6 +99,7 @@ record FailureIntervals(Catalog catalog) {
                     plans.clear();
                     historyStarts.clear();
                 }
+                endNanos = entry.endNanos();
                 plans.add(entry.query().plan());
                 historyStarts.add(CutTimes.findReplayStart(
                         entry.query().plan(), entry.query().startNanos(), failure.startNanos()));
@@ -77,8 +108,7 @@ record FailureIntervals(Catalog catalog) {
                 }
             }
         }
-        boolean endsOutput = coveredNanos >= query.getLastWriter().endNanos()
-                && failure.plannedEndNanos() >= failure.computeEndNanos();
+        boolean endsOutput = coveredNanos >= endNanos && failure.plannedEndNanos() >= failure.computeEndNanos();
         return plans.size() <= 1
                 && historyStarts.size() <= 1
                 && (endsOutput || coveredNanos >= failure.computeEndNanos());

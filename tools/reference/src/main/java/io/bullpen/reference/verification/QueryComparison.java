@@ -1,12 +1,19 @@
 package io.bullpen.reference.verification;
 
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.data.Position;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RowOutput;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +23,21 @@ final class QueryComparison {
     private final TopicComparison topic;
     private final @Nullable KeySample keySample;
 
-    /** The time below which a failed query can have rows in some partitions, beyond the end of its last version. */
-    private final long partialEndNanos;
+    /** By version ID, the failures that left its rows in some partitions, beyond its end. */
+    private final Map<Integer, QueryFailure> partialFailures = new HashMap<>();
+
+    /** By version ID, the failures before which some of its rows went to a topic that has been deleted. */
+    private final Map<Integer, QueryFailure> deletions = new HashMap<>();
 
     QueryComparison(VerificationContext context, QueryVersions query, @Nullable KeySample keySample) {
         this.keySample = keySample;
         this.query = query;
-        partialEndNanos = context.catalog().findEarliestEndNanos(query.getTopic());
+        var failures = new FailureIntervals(context.catalog());
+        for (QueryEntry entry : query.entries()) {
+            int id = entry.query().id();
+            failures.findPartialFailure(query, entry).ifPresent(failure -> partialFailures.put(id, failure));
+            failures.findDeletion(entry).ifPresent(failure -> deletions.put(id, failure));
+        }
         StandingQuery newest = query.getNewest().query();
         topic = TopicComparison.ofResults(
                 context,
@@ -46,9 +61,9 @@ final class QueryComparison {
     Stream<ReferenceQuery> streamReferenceQueries() {
         return query.entries().stream().map(entry -> {
             var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
-            boolean partial = entry.endNanos() < partialEndNanos && entry.equals(query.getLastWriter());
+            QueryFailure partial = partialFailures.get(entry.query().id());
             return ReferenceQuery.of(
-                    partial ? entry.withEnd(partialEndNanos, null) : entry,
+                    partial == null ? entry : entry.withEnd(partial.computeEndNanos(), null),
                     keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
         });
     }
@@ -59,12 +74,34 @@ final class QueryComparison {
             StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
+                Set<Integer> omittingPartitions = findOmittingPartitions(entry, row);
                 topic.expectRow(
-                        keyFormatter.apply(row.key()),
-                        RowFormats.encodeRow(row.values(), version),
-                        row.timeNanos() < entry.endNanos());
+                        keyFormatter.apply(row.key()), RowFormats.encodeRow(row.values(), version), omittingPartitions);
             }
         }
         topic.readAhead();
+    }
+
+    /** Returns the partitions that lack {@code row} if its key is in them, because a failure stopped each at its own position. */
+    private Set<Integer> findOmittingPartitions(QueryEntry entry, EventRow row) {
+        QueryFailure partial = row.timeNanos() < entry.endNanos()
+                ? null
+                : partialFailures.get(entry.query().id());
+        QueryFailure deletion = deletions.get(entry.query().id());
+        if (partial == null && deletion == null) {
+            return Set.of();
+        }
+        return IntStream.range(0, entry.query().partitionCount())
+                .filter(partition -> (partial != null && !wasCommitted(partial, partition, row))
+                        || (deletion != null
+                                && row.timeNanos() >= deletion.startNanos()
+                                && wasCommitted(deletion, partition, row)))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean wasCommitted(QueryFailure failure, int partition, EventRow row) {
+        long sequence = row.isWindowResult() ? Long.MAX_VALUE : Position.toSequence(row.partition(), row.offset());
+        return failure.getPosition(partition).isAbove(row.timeNanos(), sequence);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class SequenceMatcher {
     private long matchedCount;
     private @Nullable String difference;
 
-    private record Expected(byte[] value, boolean required) {}
+    private record Expected(byte[] value, boolean required, Set<Integer> omittingPartitions) {}
 
     private record Committed(byte[] value, int partition, long offset) {}
 
@@ -42,8 +43,13 @@ final class SequenceMatcher {
 
     /** Adds a record that must be committed if {@code required}, and otherwise may be. */
     void addExpected(@Nullable String key, byte[] value, boolean required) {
+        addExpected(key, value, required, Set.of());
+    }
+
+    /** Adds a record that is absent if {@code key} is in one of {@code omittingPartitions}. Such a record is not {@code required}. */
+    void addExpected(@Nullable String key, byte[] value, boolean required, Set<Integer> omittingPartitions) {
         KeyState state = keys.computeIfAbsent(key, _ -> new KeyState());
-        state.expected.add(new Expected(value, required));
+        state.expected.add(new Expected(value, required, omittingPartitions));
         missingCount += required ? 1 : 0;
         matchRecords(key, state);
     }
@@ -110,6 +116,14 @@ final class SequenceMatcher {
     }
 
     private void matchRecords(@Nullable String key, KeyState state) {
+        while (!state.expected.isEmpty()
+                && !state.committed.isEmpty()
+                && state.expected
+                        .element()
+                        .omittingPartitions()
+                        .contains(state.committed.element().partition())) {
+            state.expected.remove();
+        }
         if (state.expected.isEmpty() || state.committed.isEmpty()) {
             return;
         }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -89,8 +90,10 @@ final class TopicComparison {
         matcher.retainKeys(newKeyFilter);
     }
 
-    void expectRow(@Nullable String key, byte[] value, boolean required) {
-        matcher.addExpected(key, value, required && context.options().complete());
+    /** The row is absent if its key is in one of {@code omittingPartitions}. */
+    void expectRow(@Nullable String key, byte[] value, Set<Integer> omittingPartitions) {
+        matcher.addExpected(
+                key, value, omittingPartitions.isEmpty() && context.options().complete(), omittingPartitions);
     }
 
     void expectSideRecord(String canonicalText, boolean required) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph.edge;
 
+import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -8,6 +9,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
+import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,11 +29,18 @@ public record ColumnLineage(
         Set<Expression> partitionColumns,
         @Nullable ColumnReference timeAlias,
         StreamTable table) {
+    public static ColumnLineage ofScan(StreamTable table) {
+        SourcePartitioning partitioning = table.partitioning();
+        Set<Expression> partitionColumns =
+                partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
+        return new ColumnLineage(Set.of(), partitionColumns, toReference(table, table.timeColumnIndex()), table);
+    }
+
     public boolean canFail(Expression expression) {
         return Expressions.canFail(expression, computedColumns);
     }
 
-    ColumnLineage deriveAfter(PhysicalOperator operator) {
+    public ColumnLineage deriveAfter(PhysicalOperator operator) {
         Set<ColumnReference> computed = new HashSet<>();
         Set<Expression> renamed = new HashSet<>();
         switch (operator) {
@@ -71,5 +80,10 @@ public record ColumnLineage(
         renamed.addAll(partitionColumns);
         return new ColumnLineage(
                 computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, table);
+    }
+
+    private static ColumnReference toReference(StreamTable table, int columnIndex) {
+        Column column = table.columns().get(columnIndex);
+        return new ColumnReference(column.name(), column.type());
     }
 }

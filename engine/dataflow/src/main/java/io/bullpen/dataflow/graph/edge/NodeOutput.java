@@ -1,17 +1,13 @@
 package io.bullpen.dataflow.graph.edge;
 
-import io.bullpen.data.Column;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +27,7 @@ public final class NodeOutput {
     }
 
     public static NodeOutput ofScan(StreamTable table, BufferPool pool) {
-        SourcePartitioning partitioning = table.partitioning();
-        Set<Expression> partitionColumns =
-                partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
-        ColumnReference eventTimeColumn = toReference(table, table.timeColumnIndex());
-        return new NodeOutput(
-                0,
-                new ColumnLineage(Set.of(), partitionColumns, eventTimeColumn, table),
-                source -> new ExpressionScope(source, pool));
+        return new NodeOutput(0, ColumnLineage.ofScan(table), source -> new ExpressionScope(source, pool));
     }
 
     /** Returns the output of an {@code operator} that consumes these rows. */
@@ -78,10 +67,5 @@ public final class NodeOutput {
         return expression.equals(lineage.timeAlias())
                 ? scope.bind(PhysicalOperator.TIME)
                 : Objects.requireNonNull(source).bind(expression);
-    }
-
-    private static ColumnReference toReference(StreamTable table, int columnIndex) {
-        Column column = table.columns().get(columnIndex);
-        return new ColumnReference(column.name(), column.type());
     }
 }

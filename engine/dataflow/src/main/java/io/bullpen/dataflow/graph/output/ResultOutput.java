@@ -1,14 +1,11 @@
 package io.bullpen.dataflow.graph.output;
 
 import io.bullpen.data.KeyGroups;
-import io.bullpen.dataflow.graph.edge.ColumnLineage;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.RowMask;
@@ -50,7 +47,7 @@ public final class ResultOutput implements BatchConsumer {
         columns = new BoundColumns(plan.columns(), input.getScope());
         errorFreeRows = new ErrorFreeSelector(plan.columns(), input.getScope(), errorListener);
         sizeLimit = new ResultSizeLimit(plan, input.getScope());
-        Routing routing = chooseRouting(plan, input.getLineage());
+        Routing routing = ResultKeys.findRouting(plan, input.getLineage()).toRouting(plan.keys());
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = sharing.getRouter(routing);
         encoder = sharing.getEncoder(plan);
@@ -91,19 +88,5 @@ public final class ResultOutput implements BatchConsumer {
             buffers.addRowCount(partitions[row], 1);
         }
         return partitions;
-    }
-
-    /**
-     * A result key that contains the {@code 'partitioned-by'} column follows its source partition, so that the task
-     * that computes a row also writes it. The choice depends on the query alone: a key keeps its partition in every plan.
-     */
-    private static Routing chooseRouting(PhysicalOperator.Output plan, ColumnLineage lineage) {
-        SourcePartitioning partitioning = plan.query().plan().findStream().partitioning();
-        for (Expression key : plan.keys()) {
-            if (partitioning != null && lineage.partitionColumns().contains(key)) {
-                return new Routing.BySourcePartition(key, partitioning);
-            }
-        }
-        return new Routing.ByHash(plan.keys());
     }
 }

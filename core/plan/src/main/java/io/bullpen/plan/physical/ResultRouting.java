@@ -1,0 +1,31 @@
+package io.bullpen.plan.physical;
+
+import io.bullpen.data.Stored;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.SourcePartitioning;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the result keys of a query to the partitions of its topic. All versions of a query have the same one, so that a
+ * key keeps its partition.
+ *
+ * @param partitioning that of the first version's leftmost stream
+ * @param keyIndex the part of the result key that follows {@code partitioning}, or -1 if the whole key is hashed
+ */
+public record ResultRouting(
+        @Stored("partitioning") @Nullable SourcePartitioning partitioning,
+        @Stored("keyIndex") int keyIndex) {
+    private static final Set<TypeKind> PARTITIONED_KINDS = Set.of(TypeKind.VARCHAR, TypeKind.INT, TypeKind.BIGINT);
+
+    public Routing toRouting(List<Expression> keys) {
+        return partitioning != null
+                        && keyIndex >= 0
+                        && keyIndex < keys.size()
+                        && PARTITIONED_KINDS.contains(keys.get(keyIndex).type().kind())
+                ? new Routing.BySourcePartition(keys.get(keyIndex), partitioning)
+                : new Routing.ByHash(keys);
+    }
+}

@@ -1,0 +1,58 @@
+package io.bullpen.dataflow.graph.output;
+
+import io.bullpen.data.TypeKind;
+import io.bullpen.dataflow.graph.edge.ColumnLineage;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultRouting;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.Planner;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The properties of a query's result key that decide its partitions. */
+public final class ResultKeys {
+    private ResultKeys() {}
+
+    /** Returns the routing with which tasks write the results of {@code query}. */
+    public static ResultRouting findRouting(StandingQuery query) {
+        List<PhysicalNode> nodes = listNodes(query);
+        // A join or union follows all nodes of its inputs, and discards their lineage.
+        ColumnLineage lineage = ColumnLineage.ofScan(query.plan().findStream());
+        for (PhysicalNode node : nodes) {
+            lineage = lineage.deriveAfter(node.operator());
+        }
+        return findRouting((PhysicalOperator.Output) nodes.getLast().operator(), lineage);
+    }
+
+    /**
+     * A result key that contains the {@code 'partitioned-by'} column follows its source partition, so that the task
+     * that computes a row also writes it. The choice depends on the query alone: a key keeps its partition in every plan.
+     */
+    static ResultRouting findRouting(PhysicalOperator.Output output, ColumnLineage lineage) {
+        ResultRouting inherited = output.query().inheritedRouting();
+        if (inherited != null) {
+            return inherited;
+        }
+        return new ResultRouting(
+                output.query().plan().findStream().partitioning(),
+                IntStream.range(0, output.keys().size())
+                        .filter(index -> lineage.partitionColumns()
+                                .contains(output.keys().get(index)))
+                        .findFirst()
+                        .orElse(-1));
+    }
+
+    /** Returns the type of each part of the key. INT counts as BIGINT, because equal values of them have equal hashes. */
+    public static List<TypeKind> listHashedKinds(StandingQuery query) {
+        var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
+        return output.keys().stream()
+                .map(key -> key.type().kind())
+                .map(kind -> kind == TypeKind.INT ? TypeKind.BIGINT : kind)
+                .toList();
+    }
+
+    private static List<PhysicalNode> listNodes(StandingQuery query) {
+        return Planner.buildPlan(query.plan().findStream(), List.of(query)).nodes();
+    }
+}

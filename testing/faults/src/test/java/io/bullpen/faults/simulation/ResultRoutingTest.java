@@ -1,0 +1,78 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.plan.table.SourcePartitioning;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Replaces queries on a table with {@code 'partitioned-by'}. The verifier requires each key to stay in one partition. */
+class ResultRoutingTest extends ClusterFixture {
+    private static final SourcePartitioning PARTITIONING =
+            new SourcePartitioning(0, SourcePartitioning.Partitioner.MURMUR2, 2);
+    private static final String BARS =
+            "SELECT %s AS label, COUNT(*) AS total FROM TUMBLE(TABLE %s, DESCRIPTOR(event_time),"
+                    + " INTERVAL '1' SECOND) GROUP BY %1$s, window_start, window_end";
+    private static final String PLAIN = BARS.formatted("name", "keyed");
+
+    @BeforeEach
+    void createPartitionedTable() {
+        startClusterWithoutQuery("off");
+        log.ensureTopic("keyed", 2);
+        execute("""
+                CREATE TABLE keyed (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('topic' = 'keyed', 'format' = 'json', 'partitioned-by' = 'name')""");
+    }
+
+    static Stream<Arguments> listChanges() {
+        String union = "WITH u AS (SELECT * FROM keyed UNION ALL SELECT * FROM keyed) " + BARS.formatted("name", "u");
+        return Stream.of(BARS.formatted("NULLIF(name, 'k0')", "keyed"), union)
+                .flatMap(sql -> Stream.of(Arguments.of(PLAIN, sql), Arguments.of(sql, PLAIN)));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listChanges")
+    void keepsEachKeyInItsPartitionAfterAReplacement(String oldSql, String newSql) {
+        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + oldSql);
+        runKeyedFeed();
+
+        execute("CREATE OR REPLACE QUERY bars AS " + newSql.replace("total", "replaced"));
+        runKeyedFeed();
+
+        assertOutputEqualsReference();
+        assertThat(readResults("bars"))
+                .anyMatch(row -> row.contains("total"))
+                .anyMatch(row -> row.contains("replaced"));
+    }
+
+    @Test
+    void refusesAKeyTypeWithAnotherHash() {
+        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + BARS.formatted("CHAR_LENGTH(name)", "keyed"));
+
+        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY bars AS "
+                        + BARS.formatted("CAST(CHAR_LENGTH(name) AS VARCHAR)", "keyed")))
+                .hasMessageContaining("cannot change the result key types");
+    }
+
+    private void runKeyedFeed() {
+        for (int index = 0; index < 200; index++) {
+            String name = "k" + index % 20;
+            byte[] key = name.getBytes(StandardCharsets.UTF_8);
+            log.appendRecord(
+                    new LogPartition("keyed", PARTITIONING.computePartition(key, 0, key.length)),
+                    ByteSlice.of(key),
+                    ByteSlice.ofUtf8("{\"name\":\"%s\",\"event_time\":%d}".formatted(name, simulator.getEpochMillis())),
+                    Map.of());
+            simulator.runFor(25);
+        }
+    }
+}
