@@ -97,7 +97,8 @@ final class InputProjection {
                 addColumn(windows.stream().<Expression>map(WindowColumns::end).toList(), false),
                 first.grouped(),
                 first.sessionKeys(),
-                first.fillCount());
+                first.fillCount(),
+                first.inputLagNanos());
     }
 
     /** A constant shift of a time follows the projection, so that window_time and shifted event times stay recognizable. */

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class TimeBounds {
     private final Relation left;
     private final Relation right;
+    private final long leftLagNanos;
     private long lowerNanos = JoinRange.UNBOUNDED;
     private long upperNanos = JoinRange.UNBOUNDED_FOLLOWING;
 
     /** Is {@code upperNanos} as if no comparison were strict. A tolerance counts from it. */
     private long inclusiveUpperNanos = JoinRange.UNBOUNDED_FOLLOWING;
 
-    TimeBounds(Relation left, Relation right) {
+    /** {@code leftLagNanos} is the {@link #computeLagNanos lag} of left rows whose window {@code left} does not describe. */
+    TimeBounds(Relation left, long leftLagNanos, Relation right) {
+        this.leftLagNanos = leftLagNanos;
         this.left = left;
         this.right = right;
     }
@@ -28,6 +31,12 @@ final class TimeBounds {
                 ? Objects.requireNonNull(relation.eventTime())
                 : Arithmetic.applyInterval(
                         ScalarFunction.SUBTRACT, relation.window().end(), 1);
+    }
+
+    /** Returns the nanoseconds from the event time column of {@code relation} to the time of its rows. */
+    static long computeLagNanos(Relation relation) {
+        return Objects.requireNonNullElse(
+                ShiftedTime.findDistance(Objects.requireNonNull(relation.eventTime()), buildRowTime(relation)), 0L);
     }
 
     /** Returns true if {@code conjunct} is a bound, which the range then implies. */
@@ -78,7 +87,7 @@ final class TimeBounds {
     private @Nullable Long findDifference(Expression leftTime, Expression rightTime) {
         Long leftOffset = findOffset(leftTime, left);
         Long rightOffset = findOffset(rightTime, right);
-        return leftOffset == null || rightOffset == null ? null : leftOffset - rightOffset;
+        return leftOffset == null || rightOffset == null ? null : leftOffset - leftLagNanos - rightOffset;
     }
 
     /** Returns the nanoseconds from the time of a row of {@code input} to {@code time}, or null unless they are constant. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param grouped true once GROUP BY or a ranking has given the columns values
  * @param sessionKeys the PARTITION BY of SESSION, or null for another function
  * @param fillCount the most windows without rows that GROUP BY adds after a result
+ * @param inputLagNanos until it is {@code grouped}, how far the time of an input row lies after its event time column, which is
+ *     not 0 for the window_time of window results
  */
 record WindowColumns(
         Window window,
@@ -21,14 +23,15 @@ record WindowColumns(
         ColumnReference end,
         boolean grouped,
         @Nullable List<Expression> sessionKeys,
-        int fillCount) {
+        int fillCount,
+        long inputLagNanos) {
     WindowColumns(Window window, ColumnReference start, ColumnReference end, boolean grouped) {
-        this(window, start, end, grouped, null, 0);
+        this(window, start, end, grouped, null, 0, 0);
     }
 
     /** Returns the columns of results that have these windows, and the given bounds. */
     WindowColumns withValues(ColumnReference newStart, ColumnReference newEnd) {
-        return new WindowColumns(window, newStart, newEnd, true, sessionKeys, 0);
+        return new WindowColumns(window, newStart, newEnd, true, sessionKeys, 0, 0);
     }
 
     boolean isSession() {

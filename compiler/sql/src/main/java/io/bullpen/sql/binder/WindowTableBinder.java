@@ -85,7 +85,8 @@ final class WindowTableBinder {
                 context.createUngroupedBound("window_end", type),
                 false,
                 sessionKeys,
-                bindFillCount(window));
+                bindFillCount(window),
+                TimeBounds.computeLagNanos(source));
         List<NameScope.Field> added = List.of(
                 new NameScope.Field("", "window_start", undelay.apply(columns.start())),
                 new NameScope.Field("", "window_end", undelay.apply(columns.end())),
