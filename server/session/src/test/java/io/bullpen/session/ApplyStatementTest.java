@@ -101,6 +101,28 @@ class ApplyStatementTest extends SessionFixture {
     }
 
     @Test
+    void keepsJoinsUnionsAndRankingsWhenTheirStreamGainsAnUnusedColumn() throws Exception {
+        String queries = """
+                CREATE QUERY joined WITH ('state' = 'empty') AS SELECT COUNT(*) OVER (PARTITION BY a.symbol ORDER BY a.ts)
+                FROM trades a ASOF JOIN trades b ON a.symbol = b.symbol AND a.ts > b.ts;
+                CREATE QUERY united AS SELECT symbol FROM (SELECT * FROM trades UNION ALL SELECT * FROM listed);
+                CREATE QUERY ranked AS SELECT symbol FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+                QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start ORDER BY ts) = 1""";
+        files.put("f.sql", queries);
+        applyFiles("");
+        int nextId = control.catalog.nextId();
+
+        editFiles("WATERMARK", "note VARCHAR, WATERMARK");
+        assertThat(applyFiles("")).noneMatch(row -> row.contains("|query|"));
+        execute(queries.replace("CREATE", "CREATE OR REPLACE").replace("WITH ('state' = 'empty')", ""));
+        assertThat(control.catalog.nextId()).isEqualTo(nextId);
+
+        editFiles("PARTITION BY a.symbol", "PARTITION BY b.symbol");
+        applyFiles("");
+        assertThat(getQuery("joined").query().id()).isGreaterThanOrEqualTo(nextId);
+    }
+
+    @Test
     void comparesTableWithDerivedColumnsAndRegistersNoSchemaInDryRun() throws Exception {
         topics.ensureTopic("quotes", 1);
         files.put("f.sql", """

@@ -55,6 +55,11 @@ public record LogicalPlan(
                 .anyMatch(table -> table.name().equals(tableName));
     }
 
+    /** Returns true if the plans differ at most in columns that nothing reads, and in generated names. */
+    public boolean isEquivalentTo(LogicalPlan other) {
+        return equals(other) || PlanSignature.listTokens(this).equals(PlanSignature.listTokens(other));
+    }
+
     public TimeRequirements getTimeRequirements() {
         return TimeRequirements.combine(
                 listNodes().stream().map(LogicalNode::getTimeRequirements).toList());

@@ -90,7 +90,9 @@ public final class QueryCreation {
     }
 
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
-        LogicalPlan plan = translateQuery(statement.query());
+        LogicalPlan translated = translateQuery(statement.query());
+        LogicalPlan stored = existing.query().plan();
+        LogicalPlan plan = translated.isEquivalentTo(stored) ? stored : translated;
         Dependents.checkReplacement(
                 context,
                 new Definition.View(

@@ -32,7 +32,7 @@ final class QueryDiff {
                     new Change.Operation.Execute(declared),
                     declaration));
         }
-        boolean changesPlan = !plan.equals(old.query().plan());
+        boolean changesPlan = !plan.isEquivalentTo(old.query().plan());
         OptionDiff options = compareOptions(old, declared.options());
         List<String> details = new ArrayList<>(options.listDescriptions());
         if (!SqlScript.hasSameTokens(old.sql(), declared.query().text())) {
