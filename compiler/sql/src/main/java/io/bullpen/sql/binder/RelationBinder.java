@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.QueryException;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
@@ -139,7 +140,7 @@ final class RelationBinder {
         Definition.View view = findView(name);
         if (view != null) {
             return context.getExpander()
-                    .expandDefinition(name, view, syntax -> bindView(view, syntax.parseQuery(), depth));
+                    .expandDefinition(name, view, syntax -> bindView(view, syntax, depth));
         }
         context.countScan(name);
         return buildScan(
@@ -149,17 +150,42 @@ final class RelationBinder {
                 });
     }
 
-    private Relation bindView(Definition.View view, SqlNode query, int depth) {
-        Relation relation = new RelationBinder(context, tables, view.columnCounts(), null).bindRelation(query, depth);
+    private Relation bindView(Definition.View view, QuerySyntax syntax, int depth) {
+        Relation relation = bindViewText(view, syntax, depth);
         Map<String, Expression> selected = relation.scope().assignUniqueNames();
         // Only the * of a standing query can come to select more.
         boolean hasDeclaredColumns = selected.size() == view.columns().size();
+        if (!hasDeclaredColumns && !view.columnCounts().isEmpty()) {
+            throw new QueryException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "the view has %d columns, but now selects %d; replace it"
+                            .formatted(view.columns().size(), selected.size()));
+        }
         List<NameScope.Field> fields = new ArrayList<>();
         selected.forEach((name, expression) -> fields.add(new NameScope.Field(
                 view.name(),
                 hasDeclaredColumns ? view.columns().get(fields.size()).name() : name,
                 expression)));
         return relation.withScope(new NameScope(fields));
+    }
+
+    /** A standing query within a view sees the columns of that view, unless it names a later one. */
+    private Relation bindViewText(Definition.View view, QuerySyntax syntax, int depth) {
+        RelationBinder ownBinder = new RelationBinder(context, tables, view.columnCounts(), null);
+        if (!view.columnCounts().isEmpty() || !hidesColumns()) {
+            return ownBinder.bindRelation(syntax.parseQuery(), depth);
+        }
+        try {
+            return new RelationBinder(context, tables, columnCounts, null).bindRelation(syntax.parseQuery(), depth);
+        } catch (QueryException _) {
+            return ownBinder.bindRelation(syntax.parseQuery(), depth);
+        }
+    }
+
+    private boolean hidesColumns() {
+        return tables.stream()
+                .anyMatch(table -> table instanceof StreamTable stream
+                        && columnCounts.getOrDefault(stream.name(), Integer.MAX_VALUE) < stream.listRecordColumns().size());
     }
 
     private Relation buildScan(StreamTable table) {

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -98,14 +98,23 @@ public final class Dependents {
         }
     }
 
-    /** Passes if {@code dependent} is invalid already, as when an added column has made one of its names ambiguous. */
+    /**
+     * An added column can make a name in {@code dependent} ambiguous. Its dependencies are then unknown, so the change
+     * passes only if it restores what the catalog has stored.
+     */
     private void checkDependent(Definition dependent, String changedName) {
-        boolean isQuery = !catalog.definitions().containsKey(dependent.name());
-        Function<LogicalPlan, Object> invariant =
-                plan -> isQuery ? plan : dependent instanceof Definition.View ? plan.columns() : dependent;
-        Optional<Object> expected = before.tryBindUse(dependent).map(invariant);
-        if (expected.isPresent() && !expected.equals(after.tryBindUse(dependent).map(invariant))) {
-
+        Optional<LogicalPlan> current = before.tryBindUse(dependent);
+        Predicate<LogicalPlan> isUnchanged;
+        if (!catalog.definitions().containsKey(dependent.name())) {
+            LogicalPlan expected = current.orElseGet(
+                    () -> CatalogLookup.requireQuery(catalog, dependent.name()).query().plan());
+            isUnchanged = expected::isEquivalentTo;
+        } else if (dependent instanceof Definition.View view) {
+            isUnchanged = plan -> plan.columns().equals(current.map(LogicalPlan::columns).orElse(view.columns()));
+        } else {
+            isUnchanged = _ -> true;
+        }
+        if (after.tryBindUse(dependent).filter(isUnchanged).isEmpty()) {
             throw new QueryException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "%s depends on \"%s\" as it is now; drop or replace \"%s\" first"
