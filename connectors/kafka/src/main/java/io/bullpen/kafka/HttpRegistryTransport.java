@@ -1,10 +1,16 @@
 package io.bullpen.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeoutException;
+import java.io.OutputStream;
+import java.io.InputStream;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.HttpsURLConnection;
+import java.net.HttpURLConnection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
 import io.bullpen.environment.log.RegistryTransport;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
@@ -17,11 +23,12 @@ import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 
 /**
- * Reaches schema registries over HTTP or HTTPS. Requests are rare, so each has its own connection, and reads the current
+ * Reaches schema registries over HTTP or HTTPS. A TLS context is shared only for a second, so requests use the current
  * secrets and certificates. It follows no redirect, which could send the credentials to another host.
  */
 final class HttpRegistryTransport implements RegistryTransport {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SHARING_DURATION = Duration.ofSeconds(1);
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
     private static final String USER_INFO = "basic.auth.user.info";
     private static final String BEARER_TOKEN = "bearer.auth.token";
@@ -32,6 +39,7 @@ final class HttpRegistryTransport implements RegistryTransport {
             .define(BEARER_TOKEN, ConfigDef.Type.PASSWORD, null, ConfigDef.Importance.HIGH, "A bearer token");
 
     private final Map<String, String> secretProviders;
+    private final Map<Map<String, String>, SSLSocketFactory> factoriesByProperties = new ConcurrentHashMap<>();
 
     HttpRegistryTransport(Map<String, String> secretProviders) {
         this.secretProviders = secretProviders;
@@ -45,34 +53,67 @@ final class HttpRegistryTransport implements RegistryTransport {
 
     private CompletableFuture<Response> connectAndSend(Request request) {
         AbstractConfig configuration = new AbstractConfig(PROPERTIES, request.properties(), secretProviders, false);
-        HttpRequest httpRequest = buildRequest(request, configuration);
-        HttpClient client;
-        try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
-            tls.configure(configuration.values());
-            client = HttpClient.newBuilder()
-                    .sslContext(tls.sslContext())
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .build();
-        }
-        return client.sendAsync(
-                        httpRequest,
-                        HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES))
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> client.shutdownNow())
-                .thenApply(response -> new Response(response.statusCode(), response.body()));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        Thread sender = Thread.startVirtualThread(() -> {
+            try {
+                response.complete(exchangeMessages(openConnection(request, configuration), request.body()));
+            } catch (IOException | RuntimeException failure) {
+                response.completeExceptionally(failure);
+            }
+        });
+        // An interrupt closes the socket on which a virtual thread waits.
+        return response.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).whenComplete((_, failure) -> {
+            if (failure instanceof TimeoutException) {
+                sender.interrupt();
+            }
+        });
     }
 
-    private static HttpRequest buildRequest(Request request, AbstractConfig configuration) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(
-                        URI.create(request.url().replaceFirst("/$", "") + request.path()))
-                .header("Accept", MEDIA_TYPE + ", application/json");
-        if (request.body() != null) {
-            builder.header("Content-Type", MEDIA_TYPE).POST(HttpRequest.BodyPublishers.ofString(request.body()));
+    private static Response exchangeMessages(HttpURLConnection connection, @Nullable String body) throws IOException {
+        if (body != null) {
+            connection.setRequestProperty("Content-Type", MEDIA_TYPE);
+            connection.setRequestMethod("POST");
+            connection.setDoOutput(true);
+            try (OutputStream output = connection.getOutputStream()) {
+                output.write(body.getBytes(StandardCharsets.UTF_8));
+            }
         }
+        int status = connection.getResponseCode();
+        try (InputStream input = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+            byte[] bytes = input == null ? new byte[0] : input.readNBytes(MAX_RESPONSE_BYTES + 1);
+            if (bytes.length > MAX_RESPONSE_BYTES) {
+                throw new IOException("the response has more than " + MAX_RESPONSE_BYTES + " bytes");
+            }
+            return new Response(status, new String(bytes, StandardCharsets.UTF_8));
+        }
+    }
+
+    /** The JDK reuses a TLS connection only for the factory that made it. */
+    private SSLSocketFactory getSocketFactory(Request request, AbstractConfig configuration) {
+        return factoriesByProperties.computeIfAbsent(request.properties(), properties -> {
+            CompletableFuture.delayedExecutor(SHARING_DURATION.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> factoriesByProperties.remove(properties));
+            try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
+                tls.configure(configuration.values());
+                return tls.sslContext().getSocketFactory();
+            }
+        });
+    }
+
+    private HttpURLConnection openConnection(Request request, AbstractConfig configuration) throws IOException {
+        URI uri = URI.create(request.url().replaceFirst("/$", "") + request.path());
+        if (!(uri.toURL().openConnection() instanceof HttpURLConnection connection)) {
+            throw new IOException("the URL does not start with http:// or https://");
+        }
+        if (connection instanceof HttpsURLConnection secured) {
+            secured.setSSLSocketFactory(getSocketFactory(request, configuration));
+        }
+        connection.setInstanceFollowRedirects(false);
+        connection.setRequestProperty("Accept", MEDIA_TYPE + ", application/json");
         Password userInfo = configuration.getPassword(USER_INFO);
         Password token = configuration.getPassword(BEARER_TOKEN);
         if (userInfo != null) {
-            builder.header(
+            connection.setRequestProperty(
                     "Authorization",
                     "Basic "
                             + Base64.getEncoder()
@@ -82,8 +123,8 @@ final class HttpRegistryTransport implements RegistryTransport {
             if (!token.value().strip().matches("\\p{Graph}+")) {
                 throw new IllegalArgumentException(BEARER_TOKEN + " has characters that a header cannot hold");
             }
-            builder.header("Authorization", "Bearer " + token.value().strip());
+            connection.setRequestProperty("Authorization", "Bearer " + token.value().strip());
         }
-        return builder.build();
+        return connection;
     }
 }

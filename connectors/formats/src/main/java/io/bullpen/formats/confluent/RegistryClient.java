@@ -1,5 +1,7 @@
 package io.bullpen.formats.confluent;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
@@ -32,12 +34,14 @@ public final class RegistryClient {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int SCHEMA_NOT_FOUND = 40403;
     private static final int MAX_REFERENCE_DEPTH = 64;
+    private static final int MAX_CONCURRENT_LOOKUPS = 16;
 
     private final RegistryTransport transport;
     private final List<String> urls;
     private final SortedMap<String, String> properties;
     private final ConfluentFormat format;
     private final Map<Integer, CompletableFuture<Optional<SchemaHistory.WriterSchema>>> lookups = new HashMap<>();
+    private final Deque<CompletableFuture<?>> latestLookups = new ArrayDeque<>();
 
     /** Handles schemas of {@code format}, which must use a registry. */
     public RegistryClient(RegistryTransport transport, StreamTable table, DataFormat format) {
@@ -60,7 +64,7 @@ public final class RegistryClient {
      */
     public CompletableFuture<SchemaHistory> resolveSchemas(Collection<Integer> ids, int partition, long endOffset) {
         return Futures.collectAll(ids.stream()
-                        .map(id -> lookups.computeIfAbsent(id, this::findSchema)
+                        .map(id -> lookups.computeIfAbsent(id, this::enqueueLookup)
                                 .thenApply(schema -> schema.map(found -> SchemaHistory.ofSchema(id, found))
                                         .orElseGet(() -> SchemaHistory.ofMissingSchema(
                                                 new SchemaHistory.MissingSchema(id, partition, endOffset)))))
@@ -101,6 +105,15 @@ public final class RegistryClient {
         return check.status() == 401 || check.status() == 403
                 ? check
                 : new RegistryTransport.Response(200, "{\"id\":0}");
+    }
+
+    /** A lookup fails without a request if the one that it waits for has failed. */
+    private CompletableFuture<Optional<SchemaHistory.WriterSchema>> enqueueLookup(int id) {
+        CompletableFuture<?> predecessor =
+                latestLookups.size() < MAX_CONCURRENT_LOOKUPS ? CompletableFuture.allOf() : latestLookups.removeFirst();
+        CompletableFuture<Optional<SchemaHistory.WriterSchema>> lookup = predecessor.thenCompose(_ -> findSchema(id));
+        latestLookups.addLast(lookup);
+        return lookup;
     }
 
     /** Only the registry's own error code means that there is no schema. A proxy or a wrong path also answers 404. */

@@ -1,5 +1,10 @@
 package io.bullpen.plan.table;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.ArrayList;
 import io.bullpen.data.Stored;
 import java.util.Collections;
 import java.util.List;
@@ -33,13 +38,18 @@ public record SchemaHistory(
         List<Long> legacyEndOffsets,
 
         @Stored(value = "lenientEndOffsets", defaultJson = "null") @Nullable
-        List<Long> lenientEndOffsets) {
+        List<Long> lenientEndOffsets,
+
+        @Stored(value = "checkedRanges", defaultJson = "[]") List<CheckedRange> checkedRanges) {
     /** The history of a stream that release 0.1.0 stored. */
     public static final String LEGACY_JSON = "{\"legacyEndOffsets\":null}";
 
     public static final SchemaHistory EMPTY =
-            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of());
+            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of(), List.of());
     public static final int FILE_SCHEMA_ID = 0;
+
+    /** The most {@link MissingSchema} entries that {@link #summarizeLookups} lets a partition have. */
+    private static final int MAX_MISSING_COUNT = 32;
 
     /**
      * A schema that includes everything to which it refers.
@@ -56,6 +66,13 @@ public record SchemaHistory(
             @Stored("partition") int partition,
             @Stored("endOffset") long endOffset) {}
 
+    /** The registry had no schema for a record of {@code partition} in {@code [startOffset, endOffset)}, except those of {@code knownIds}. */
+    public record CheckedRange(
+            @Stored("partition") int partition,
+            @Stored("startOffset") long startOffset,
+            @Stored("endOffset") long endOffset,
+            @Stored("knownIds") List<Integer> knownIds) {}
+
     /** The columns from {@code firstIndex} on reject no record below {@code endOffsets}, which are by partition. */
     public record ColumnAddition(
             @Stored("firstIndex") int firstIndex,
@@ -66,24 +83,24 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofSchema(int id, WriterSchema schema) {
-        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
-        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofLegacyEnd(List<Long> endOffsets) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets, List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets, List.of(), List.of());
     }
 
     /** Null for {@code endOffsets} gives all records the lenient rules. */
     public SchemaHistory withLenientEnd(@Nullable List<Long> endOffsets) {
-        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets);
+        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets, checkedRanges);
     }
 
     /** Returns true if all records have the lenient rules. */
@@ -115,7 +132,73 @@ public record SchemaHistory(
                 return true;
             }
         }
+        for (CheckedRange range : checkedRanges) {
+            if (range.partition() == partition
+                    && range.startOffset() <= offset
+                    && offset < range.endOffset()
+                    && id >= 0
+                    && !range.knownIds().contains(id)) {
+                return true;
+            }
+        }
         return false;
+    }
+
+    /** Returns, by partition, the end of the records that may be {@link #isMissing missing} a schema which exists now. */
+    public Map<Integer, Long> computeLateSchemaEnds() {
+        Map<Integer, Long> ends = new HashMap<>();
+        missingSchemas.stream()
+                .filter(missing -> schemas.containsKey(missing.id()))
+                .forEach(missing -> ends.merge(missing.partition(), missing.endOffset(), Math::max));
+        checkedRanges.stream()
+                .filter(range -> range.knownIds().size() < schemas.size())
+                .forEach(range -> ends.merge(range.partition(), range.endOffset(), Math::max));
+        return ends;
+    }
+
+    /**
+     * Returns what to add to this history for {@code lookups}, in a size that does not depend on the number of missing IDs. The
+     * lookups must cover each undecided ID in {@code [startOffset, endOffset)} of {@code partition}. The first missing IDs keep
+     * entries of their own, which also decide the records after that range.
+     */
+    public SchemaHistory summarizeLookups(SchemaHistory lookups, int partition, long startOffset, long endOffset) {
+        Set<Integer> listedIds = missingSchemas.stream()
+                .filter(missing -> missing.partition() == partition)
+                .map(MissingSchema::id)
+                .collect(Collectors.toCollection(HashSet::new));
+        List<MissingSchema> listed = new ArrayList<>();
+        for (MissingSchema missing : lookups.missingSchemas) {
+            if (listedIds.size() < MAX_MISSING_COUNT || listedIds.contains(missing.id())) {
+                listedIds.add(missing.id());
+                listed.add(missing);
+            }
+        }
+        if (listed.size() == lookups.missingSchemas.size()) {
+            return lookups;
+        }
+        List<Integer> knownIds = Stream.concat(schemas.keySet().stream(), lookups.schemas.keySet().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        var range = new CheckedRange(partition, startOffset, endOffset, knownIds);
+        return new SchemaHistory(lookups.schemas, listed, List.of(), List.of(), List.of(), List.of(range));
+    }
+
+    /** Adds {@code added} to {@code ranges}, and merges it with those that it touches and that have the same IDs. */
+    private static void addRange(List<CheckedRange> ranges, CheckedRange added) {
+        long startOffset = added.startOffset();
+        long endOffset = added.endOffset();
+        for (CheckedRange range : List.copyOf(ranges)) {
+            if (range.partition() == added.partition()
+                    && range.knownIds().equals(added.knownIds())
+                    && range.startOffset() <= added.endOffset()
+                    && added.startOffset() <= range.endOffset()) {
+                startOffset = Math.min(startOffset, range.startOffset());
+                endOffset = Math.max(endOffset, range.endOffset());
+                ranges.remove(range);
+            }
+        }
+        ranges.add(new CheckedRange(added.partition(), startOffset, endOffset, added.knownIds()));
     }
 
     public boolean isDecided(int id, int partition, long offset) {
@@ -126,6 +209,8 @@ public record SchemaHistory(
     public SchemaHistory plus(SchemaHistory later) {
         SortedMap<Integer, WriterSchema> allSchemas = new TreeMap<>(later.schemas);
         allSchemas.putAll(schemas);
+        List<CheckedRange> allRanges = new ArrayList<>(checkedRanges);
+        later.checkedRanges.forEach(range -> addRange(allRanges, range));
         return new SchemaHistory(
                 allSchemas,
                 Stream.concat(
@@ -136,12 +221,12 @@ public record SchemaHistory(
                         .toList(),
                 Stream.concat(additions.stream(), later.additions.stream()).toList(),
                 List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets,
-                List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets);
+                List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets, allRanges);
     }
 
     /** Returns the part that holds for any topic. */
     public SchemaHistory withoutOffsets() {
-        return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** Omits the missing schemas of the records below {@code startOffsets}, which nobody can read again. */
@@ -153,6 +238,6 @@ public record SchemaHistory(
                         .toList(),
                 additions,
                 legacyEndOffsets,
-                lenientEndOffsets);
+                lenientEndOffsets, checkedRanges.stream().filter(range -> range.endOffset() > startOffsets.get(range.partition())).toList());
     }
 }

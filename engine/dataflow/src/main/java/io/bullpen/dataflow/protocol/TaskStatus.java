@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.protocol;
 
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
@@ -59,6 +60,7 @@ public record TaskStatus(
      * @param stalledMillis the time since its watermark last advanced
      * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
      * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
+     * @param scannedOffsets if there are {@code awaitedSchemaIds}, records among which no other ID is undecided
      */
     public record PartitionStatus(
             String table,
@@ -69,7 +71,8 @@ public record TaskStatus(
             long stalledMillis,
             RecentOutcomes outcomes,
             @Nullable BoundRequest boundRequest,
-            List<Integer> awaitedSchemaIds) {}
+            List<Integer> awaitedSchemaIds,
+            @Nullable OffsetRange scannedOffsets) {}
 
     /**
      * The progress of a standby's task.

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.source;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
@@ -25,7 +28,9 @@ public final class RecordClassifier {
     /** Up to this size, the mean size of some records may stand for each of them. */
     static final int MAX_ORDINARY_BYTES = 2048;
 
-    private static final int MAX_REQUESTED_SCHEMAS = 16;
+    /** Bounds the size of a status. A record without a prefix can start with the byte 0, and then names an arbitrary ID. */
+    private static final int MAX_REQUESTED_SCHEMAS = 2048;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final StreamTable table;
@@ -38,8 +43,8 @@ public final class RecordClassifier {
     private final long maxFutureSkewNanos;
     private SchemaHistory history;
     private RecordDecoder decoder;
-    /** True if a schema was registered after records had named it, so that a record can decode and still be rejected. */
-    private boolean hasLateSchema;
+    /** By partition, the end of the records that may have named a schema before it was registered, and so decode but are rejected. */
+    private Int2LongMap lateSchemaEnds = Int2LongMaps.EMPTY_MAP;
 
     private int nextIndex;
     private int rowCount;
@@ -92,20 +97,24 @@ public final class RecordClassifier {
             decoder = new RecordDecoder(table, newHistory);
         }
         history = newHistory;
-        hasLateSchema = history.missingSchemas().stream()
-                .anyMatch(missing -> history.schemas().containsKey(missing.id()));
+        lateSchemaEnds = new Int2LongOpenHashMap(history.computeLateSchemaEnds());
     }
 
+    /** All undecided schema IDs of some consecutive records, which end at {@code endOffset}. */
+    public record UnknownSchemas(SortedSet<Integer> ids, long endOffset) {}
+
     /** Returns the unknown schema IDs of the cursor's current record and some successors, past which it moves the cursor. */
-    public SortedSet<Integer> collectUnknownSchemaIds(int partition, RecordCursor record) {
+    public UnknownSchemas collectUnknownSchemaIds(int partition, RecordCursor record) {
         SortedSet<Integer> ids = new TreeSet<>();
+        long endOffset;
         do {
+            endOffset = record.getOffset() + 1;
             int id = readSchemaId(record);
             if (id >= 0 && !history.isDecided(id, partition, record.getOffset())) {
                 ids.add(id);
             }
         } while (ids.size() < MAX_REQUESTED_SCHEMAS && record.advance());
-        return ids;
+        return new UnknownSchemas(ids, endOffset);
     }
 
     public static int readSchemaId(RecordCursor record) {
@@ -141,7 +150,7 @@ public final class RecordClassifier {
                     "the value has %d bytes; the limit is %d".formatted(record.getValueLength(), MAX_VALUE_BYTES));
         }
         String problem = decoder.getProblem(index);
-        if (usesRegistry && (problem != null || hasLateSchema)) {
+        if (usesRegistry && (problem != null || mayHaveLateSchema(partition, record))) {
             int id = readSchemaId(record);
             if (history.isMissing(id, partition, record.getOffset())) {
                 return rejectRecord(Kind.INVALID_RECORD, "schema " + id + " was not in the registry");
@@ -167,7 +176,7 @@ public final class RecordClassifier {
      * time is not capped and whose offset follows its predecessor's. Leaves the cursor where it was.
      */
     int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-        int validCount = hasArrays || hasLateSchema ? 0 : countValidRows(partition, columns, firstRow, maxCount);
+        int validCount = hasArrays || mayHaveLateSchema(partition, record) ? 0 : countValidRows(partition, columns, firstRow, maxCount);
         long[] times = columns[timeColumnIndex].getWords();
         long firstOffset = record.getOffset();
         long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
@@ -217,6 +226,10 @@ public final class RecordClassifier {
     /** Returns why the last record was rejected. */
     public String getDetail() {
         return detail;
+    }
+
+    private boolean mayHaveLateSchema(int partition, RecordCursor record) {
+        return record.getOffset() < lateSchemaEnds.get(partition);
     }
 
     private int countValidRows(int partition, Vector[] columns, int firstRow, int maxCount) {

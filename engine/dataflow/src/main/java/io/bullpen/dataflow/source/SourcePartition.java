@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
@@ -10,7 +11,6 @@ import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 
@@ -31,6 +31,7 @@ final class SourcePartition {
     private long endOffset;
     private boolean awaitingBound;
     private List<Integer> awaitedSchemaIds = List.of();
+    private OffsetRange scannedOffsets;
     private RecordCounts counts;
     private String lastRejection = "";
 
@@ -42,6 +43,7 @@ final class SourcePartition {
         inheritedPoint = start;
         nextOffset = start.offset();
         endOffset = start.offset();
+        scannedOffsets = new OffsetRange(start.offset(), start.offset());
         watermark = new PartitionWatermark(table, index, start.watermarkNanos());
         counts = start.counts();
         monitor = new PartitionMonitor(start, nowMillis);
@@ -93,8 +95,13 @@ final class SourcePartition {
         lastRejection = detail;
     }
 
-    void awaitSchemas(Collection<Integer> ids) {
-        awaitedSchemaIds = List.copyOf(ids);
+    void awaitSchemas(RecordClassifier.UnknownSchemas unknown) {
+        awaitedSchemaIds = List.copyOf(unknown.ids());
+        scannedOffsets = new OffsetRange(scannedOffsets.start(), unknown.endOffset());
+    }
+
+    void stopAwaitingSchemas() {
+        awaitedSchemaIds = List.of();
     }
 
     void awaitBound() {
@@ -148,6 +155,7 @@ final class SourcePartition {
                 nowMillis - monitor.getLastAdvanceMillis(),
                 monitor.computeOutcomes(counts, lastRejection),
                 awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null,
-                awaitedSchemaIds);
+                awaitedSchemaIds,
+                awaitedSchemaIds.isEmpty() ? null : scannedOffsets);
     }
 }

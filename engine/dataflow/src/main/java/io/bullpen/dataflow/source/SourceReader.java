@@ -153,7 +153,7 @@ public final class SourceReader {
             classifier.setHistory(history);
             // Other tasks decode the current fetch with the old history.
             heavyPartition = null;
-            partitions.forEach(partition -> partition.awaitSchemas(List.of()));
+            partitions.forEach(SourcePartition::stopAwaitingSchemas);
         }
         Runnable released = heldFetch;
         if (released != null && catalogVersion > heldVersion) {

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.source;
 
+import java.util.Objects;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -64,19 +66,19 @@ public final class SchemaRecorder {
         if (!readers.isEmpty()) {
             busyTables.add(stream.table().name());
             lookUpSchemas(stream, readers, found -> {
-                if (found.missingSchemas().isEmpty()) {
-                    recordHistory(stream, found);
+                if (found.stream().allMatch(history -> history.missingSchemas().isEmpty())) {
+                    recordHistory(stream, readers, found);
                 } else {
                     term.schedule(
                             CONFIRMATION_MILLIS,
-                            () -> lookUpSchemas(stream, readers, confirmed -> recordHistory(stream, confirmed)));
+                            () -> lookUpSchemas(stream, readers, confirmed -> recordHistory(stream, readers, confirmed)));
                 }
             });
         }
     }
 
     private void lookUpSchemas(
-            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, Consumer<SchemaHistory> listener) {
+            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, Consumer<List<SchemaHistory>> listener) {
         StreamTable table = stream.table();
         RegistryClient registry = new RegistryClient(transport, table, table.format());
         term.whenDone(
@@ -84,23 +86,41 @@ public final class SchemaRecorder {
                         .map(reader -> registry.resolveSchemas(
                                 reader.awaitedSchemaIds(), reader.partition(), reader.endOffset()))
                         .toList()),
-                histories -> listener.accept(histories.stream().reduce(SchemaHistory.EMPTY, SchemaHistory::plus)),
+                listener,
                 failure -> retryLater(table.name(), failure));
     }
 
-    private void recordHistory(StreamEntry stream, SchemaHistory history) {
+    private void recordHistory(StreamEntry stream, List<TaskStatus.PartitionStatus> readers, List<SchemaHistory> lookups) {
         String name = stream.table().name();
+        lookups.stream()
+                .flatMap(history -> history.missingSchemas().stream())
+                .findFirst()
+                .ifPresent(missing -> LOGGER.warn(
+                        "Table {} rejects records whose schema IDs are not in the registry, such as {}", name, missing.id()));
         term.whenDone(
                 control.recordChanges(catalog -> {
                     StreamEntry latest = catalog.streams().get(name);
                     return latest != null
                                     && latest.table().equals(stream.table())
                                     && latest.topicId().equals(stream.topicId())
-                            ? List.of(new CatalogChange.AddSchemaHistory(name, history))
+                            ? List.of(new CatalogChange.AddSchemaHistory(name, summarizeLookups(latest.schemaHistory(), readers, lookups)))
                             : List.of();
                 }),
                 _ -> busyTables.remove(name),
                 failure -> retryLater(name, failure));
+    }
+
+    /** {@code lookups} has an element for each of {@code readers}. */
+    private static SchemaHistory summarizeLookups(
+            SchemaHistory stored, List<TaskStatus.PartitionStatus> readers, List<SchemaHistory> lookups) {
+        SchemaHistory addition = SchemaHistory.EMPTY;
+        for (int index = 0; index < readers.size(); index++) {
+            TaskStatus.PartitionStatus reader = readers.get(index);
+            OffsetRange scanned = Objects.requireNonNull(reader.scannedOffsets());
+            addition = addition.plus(
+                    stored.summarizeLookups(lookups.get(index), reader.partition(), scanned.start(), scanned.end()));
+        }
+        return addition;
     }
 
     private void retryLater(String table, Throwable failure) {

@@ -74,6 +74,34 @@ class SchemaEvolutionTest extends ClusterFixture {
                 .isGreaterThan(230);
     }
 
+    @Test
+    void keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog() {
+        int nextId = registry.registerSchema("other", "\"long\"") + 1;
+        int recordCount = 0;
+        for (int batch = 0; batch < 50; batch++) {
+            for (int index = 0; index < 100; index++) {
+                appendRecord(0, nextId + recordCount++, 5L);
+            }
+            runFeed(200, firstId, null);
+        }
+        runFeed(5000, firstId, null);
+
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(recordCount);
+        assertThat(getCatalog().getStream("events").schemaHistory().toString()).hasSizeLessThan(5000);
+
+        assertThat(registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD))).isEqualTo(nextId);
+        runFeed(1000, nextId, 5L);
+        execute("CREATE QUERY replayed WITH ('start' = 'earliest') AS " + TOTALS);
+        registry.setReachable(false);
+        runFeed(5000, nextId, 5L);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(recordCount);
+        assertThat(countRecords("bullpen.results.replayed"))
+                .isEqualTo(countRecords("bullpen.results.totals"))
+                .isGreaterThan(450);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 1500})
     void addsFieldWhileQueryRunsAndWorkerFails(int failureDelayMillis) {
