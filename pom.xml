@@ -225,6 +225,12 @@
         <version>1.42.0</version>
       </dependency>
       <dependency>
+        <groupId>org.threeten</groupId>
+        <artifactId>threetenbp</artifactId>
+        <!-- Its time zone rules determine results, so a new version needs an upgrade step. -->
+        <version>1.7.5</version>
+      </dependency>
+      <dependency>
         <groupId>com.google.re2j</groupId>
         <artifactId>re2j</artifactId>
         <version>1.8</version>

@@ -1,5 +1,6 @@
 package io.bullpen.functions;
 
+import io.bullpen.data.ZoneDatabase;
 import static io.bullpen.functions.FunctionDefinition.defineFunction;
 import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
@@ -11,7 +12,6 @@ import io.bullpen.data.Vector;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalField;
@@ -61,13 +61,14 @@ public final class TimeFunctions {
             .withResultType(arguments ->
                     SqlType.ofTimestamp(Math.max(0, arguments.getFirst().type().precision())))
             .buildWithKernel(call ->
-                    new ZoneConversion(parseZone(call.getArgument(1).getText()).getRules()));
+                    new ZoneConversion(ZoneDatabase.getRules(parseZone(call.getArgument(1).getText()))));
 
     private TimeFunctions() {}
 
-    public static ZoneId parseZone(String name) {
+    /** Returns the ID of the zone {@code name}. */
+    public static String parseZone(String name) {
         try {
-            return ZoneId.of(name);
+            return ZoneDatabase.normalizeId(name);
         } catch (DateTimeException _) {
             throw new QueryException(
                     SqlState.INVALID_PARAMETER_VALUE,

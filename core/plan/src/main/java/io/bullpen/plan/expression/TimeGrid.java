@@ -1,9 +1,9 @@
 package io.bullpen.plan.expression;
 
+import io.bullpen.data.ZoneDatabase;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
@@ -33,7 +33,7 @@ public final class TimeGrid {
     /** Follows the changes of {@code timeZone} since 1970, before which the zone database is not reliable. Null is UTC. */
     public TimeGrid(long periodNanos, long offsetNanos, @Nullable String timeZone) {
         this.periodNanos = periodNanos;
-        ZoneRules rules = (timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone)).getRules();
+        ZoneRules rules = timeZone == null ? ZoneOffset.UTC.getRules() : ZoneDatabase.getRules(timeZone);
         runStartNanos.add(Math.floorMod(offsetNanos - toNanos(rules.getOffset(Instant.EPOCH)), periodNanos));
         for (ZoneOffsetTransition change = rules.nextTransition(Instant.EPOCH);
                 change != null && change.getInstant().plusNanos(2 * periodNanos).isBefore(LAST_INSTANT);

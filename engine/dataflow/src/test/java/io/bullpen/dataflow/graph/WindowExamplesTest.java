@@ -151,6 +151,31 @@ class WindowExamplesTest {
     }
 
     @Test
+    void joinsWindowResultsByTheirOwnTimeBelowAnotherWindow() {
+        addRows("a 1 0.5, a 2 1.5, a 4 2.5, a 8 3.5");
+
+        assertResults("""
+                WITH bars AS (SELECT k, window_time AS bar_time, MAX(v) AS high
+                  FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY k, window_start, window_end, window_time)
+                SELECT COUNT(*), SUM(y.high), SUM(z.high) FROM TUMBLE(TABLE bars, DESCRIPTOR(bar_time), INTERVAL '10' SECOND) x
+                ASOF JOIN bars y ON x.k = y.k AND x.bar_time - INTERVAL '1' SECOND > y.bar_time
+                ASOF LEFT JOIN bars z ON x.k = z.k AND x.bar_time - INTERVAL '2' SECOND > z.bar_time
+                GROUP BY window_start, window_end
+                """, "2 3 1");
+    }
+
+    /** Vancouver keeps its summer time from 2026 on, which the rules of older JDKs lack. */
+    @Test
+    void takesZoneRulesFromTheReleaseInsteadOfTheJdk() {
+        addRows("a 1 " + Instant.parse("2026-12-01T12:00:00Z").getEpochSecond());
+
+        assertResults("""
+                SELECT HOUR(window_start), MAX(HOUR(FROM_UTC_TIMESTAMP(t, 'America/Vancouver')))
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' DAY, 'America/Vancouver') GROUP BY window_start
+                """, "7 5");
+    }
+
+    @Test
     void ignoresNullsInBothSpellings() {
         addRows("a 1 0, a 0 1, a 3 2");
         assertResults(

@@ -1,8 +1,8 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.plan.expression.Window;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
@@ -22,7 +22,7 @@ final class WindowCalendar {
 
     WindowCalendar(Window window) {
         this.window = window;
-        rules = ZoneId.of(Objects.requireNonNullElse(window.timeZone(), "Z")).getRules();
+        rules = ZoneDatabase.getRules(Objects.requireNonNullElse(window.timeZone(), "Z"));
     }
 
     /** Groups {@code entries} by the starts of their slides. The rows of one slide are in the same windows. */

@@ -1,5 +1,6 @@
 package io.bullpen.reference.expression;
 
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import java.math.BigDecimal;
@@ -7,7 +8,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
@@ -116,7 +116,7 @@ public final class TimeValues {
 
     static Object convertToZone(long nanos, String zone) {
         Instant local =
-                LocalDateTime.ofInstant(toInstant(nanos), ZoneId.of(zone)).toInstant(ZoneOffset.UTC);
+                LocalDateTime.ofInstant(toInstant(nanos), ZoneDatabase.getRules(zone).getOffset(toInstant(nanos))).toInstant(ZoneOffset.UTC);
         try {
             return Math.addExact(nanos, ChronoUnit.NANOS.between(toInstant(nanos), local));
         } catch (ArithmeticException _) {
