@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.catalog.QueryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.SqlState;
@@ -54,6 +56,34 @@ class DefinitionStatementsTest extends SessionFixture {
         assertThat(queryRows("WITH trades AS (SELECT 1) SELECT * FROM public.labeled LIMIT 1"))
                 .containsExactly("A|2027-01-08 00:00:00|a");
         assertThat(queryRows("SELECT expr_2, expr_3 FROM unnamed LIMIT 1")).containsExactly("a|7");
+    }
+
+    @Test
+    void hidesAnAddedColumnFromAViewOverAQuery() throws InterruptedException {
+        execute("""
+                CREATE QUERY clean AS SELECT * FROM trades;
+                CREATE QUERY named AS SELECT symbol FROM trades;
+                CREATE VIEW mirrored (ts, symbol) AS SELECT * FROM clean;
+                CREATE VIEW renamed (s) AS SELECT * FROM named;
+                ALTER TABLE trades ADD COLUMN size INT;
+                CREATE OR REPLACE QUERY named AS SELECT symbol FROM trades WHERE size IS NULL
+                """);
+        appendTrade(0, 0);
+
+        assertThat(queryRows("SELECT ts FROM mirrored LIMIT 1")).containsExactly("A");
+        assertThat(queryRows("SELECT s FROM renamed LIMIT 1")).containsExactly("A");
+        assertRefused("CREATE OR REPLACE QUERY clean AS SELECT * FROM trades WHERE size > 0", "view \"mirrored\"");
+    }
+
+    @Test
+    void protectsTheDependenciesOfAQueryThatAnAddedColumnMakesAmbiguous() throws InterruptedException {
+        String query = "QUERY fees AS SELECT fee(%s) AS fee FROM trades t JOIN symbols s ON t.symbol = s.symbol";
+        execute("CREATE FUNCTION fee(x BIGINT) RETURN x * 2; CREATE " + query.formatted("lot"));
+        execute("CREATE QUERY reader AS SELECT * FROM fees; ALTER TABLE trades ADD COLUMN lot INT");
+
+        assertRefused("CREATE OR REPLACE FUNCTION fee(x BIGINT) RETURN x * 3", "query \"fees\"");
+        assertRefused("DROP FUNCTION fee", "query \"fees\"");
+        execute("CREATE OR REPLACE " + query.formatted("s.lot"));
     }
 
     @Test
@@ -125,6 +155,34 @@ class DefinitionStatementsTest extends SessionFixture {
             execute(template.formatted(level, level - 1));
         }
         assertFails(template.formatted(13, 12), SqlState.PROGRAM_LIMIT_EXCEEDED, "10000 uses");
+    }
+
+    @Test
+    void reportsAStoredPlanThatDiffersFromItsSql() throws InterruptedException {
+        storeOutdatedPlan();
+        assertThat(queryRows("SHOW QUERIES")).singleElement().asString().contains("runs an outdated plan");
+
+        execute("CREATE OR REPLACE QUERY outdated AS " + getQuery("outdated").sql());
+        execute("CREATE QUERY wide AS SELECT * FROM trades; ALTER TABLE trades ADD COLUMN size INT");
+        assertThat(queryRows("SHOW QUERIES")).noneMatch(row -> row.contains("outdated plan"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K12", message = "the stored plan")
+    void correctsThePlanOfAnEarlierReleaseWithoutAStatement() throws InterruptedException {
+        storeOutdatedPlan();
+
+        execute("CREATE QUERY fresh AS " + getQuery("outdated").sql());
+
+        assertThat(getQuery("outdated").query().plan()).as("the stored plan").isEqualTo(getQuery("fresh").query().plan());
+    }
+
+    /** Stores the plan that release 0.2.0 made of ILIKE. */
+    private void storeOutdatedPlan() throws InterruptedException {
+        execute("CREATE QUERY outdated AS SELECT symbol FROM trades WHERE LOWER(symbol) LIKE 'a%'");
+        QueryEntry entry = getQuery("outdated");
+        control.applyChanges(List.of(entry.withDefinition(
+                "SELECT symbol FROM trades WHERE symbol ILIKE 'a%'", entry.options(), entry.limits())));
     }
 
     @Test

@@ -30,6 +30,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
         String detail = Stream.of(
                         Stream.ofNullable(explainDelay()),
                         progress.describeExcludedRecords().stream(),
+                        describeOutdatedPlan(),
                         describeMissingResults(),
                         describeDroppedRows())
                 .flatMap(Function.identity())
@@ -51,6 +52,12 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
                 .map(reason -> "has lost %d rows to evaluation errors such as %s, which the error topic lists"
                         .formatted(progress.countErrors(queryId), reason));
         return Stream.concat(firstWindow.stream(), errors.stream());
+    }
+
+    private Stream<String> describeOutdatedPlan() {
+        return entry.isCurrent() && OutdatedPlans.isOutdated(catalog, entry)
+                ? Stream.of("runs an outdated plan, whose results can differ from those of its SQL; run CREATE OR REPLACE QUERY")
+                : Stream.empty();
     }
 
     private boolean hasFailed() {
