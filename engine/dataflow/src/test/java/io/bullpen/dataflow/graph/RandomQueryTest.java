@@ -37,7 +37,22 @@ class RandomQueryTest {
     @MethodSource("listSeeds")
     void equalsReferenceAndDuckDb(int seed) throws SQLException {
         RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.PORTABLE);
-        Map<String, RandomQuery> queriesByName = generateQueries(generator, QUERY_COUNT);
+        compareWithDuckDb(seed, generator, generateQueries(generator, QUERY_COUNT));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsDuckDbWithTwoConstructsInOneSelect(int seed) throws SQLException {
+        RandomWorkload generator = new RandomWorkload(seed, WorkloadProfile.PORTABLE);
+        Map<String, RandomQuery> queriesByName = new LinkedHashMap<>();
+        while (queriesByName.size() < QUERY_COUNT / 2) {
+            queriesByName.put("query_" + queriesByName.size(), generator.generateConstructPair());
+        }
+        compareWithDuckDb(seed, generator, queriesByName);
+    }
+
+    private static void compareWithDuckDb(int seed, RandomWorkload generator, Map<String, RandomQuery> queriesByName)
+            throws SQLException {
         GraphWorkload workload = createWorkload(seed, generator, queriesByName, ROW_COUNT);
         GraphScenario scenario = new GraphScenario(workload, new Random(Hashing.mixWord(seed)));
 
