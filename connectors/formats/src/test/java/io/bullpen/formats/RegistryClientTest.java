@@ -45,6 +45,14 @@ class RegistryClientTest {
     }
 
     @Test
+    void neverRecordsAStoredSchemaAsMissing() {
+        SchemaHistory stored = resolveSchema(_ -> createResponse(200, "{'schema':'`int`'}"));
+        SchemaHistory staleLookup = resolveSchema(_ -> createResponse(404, "{'error_code':40403}"));
+
+        assertThat(stored.plus(stored.summarizeLookups(staleLookup, 3, 0, 100))).isEqualTo(stored);
+    }
+
+    @Test
     void reportsSchemaAsMissingBelowEndOffset() {
         SchemaHistory history = resolveSchema(_ -> createResponse(404, "{'error_code':40403}"));
         assertThat(history.isMissing(7, 3, 99)).isTrue();

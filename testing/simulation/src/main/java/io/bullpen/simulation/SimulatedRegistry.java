@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import java.util.function.IntPredicate;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.environment.log.RegistryTransport;
@@ -22,6 +23,12 @@ public final class SimulatedRegistry implements RegistryTransport {
 
     private final List<ObjectNode> versions = new ArrayList<>();
     private boolean reachable = true;
+    private IntPredicate hidesId = _ -> false;
+
+    /** Answers as a lagging replica does to each request for an ID for which {@code predicate} is then true. */
+    public synchronized void hideIds(IntPredicate predicate) {
+        hidesId = predicate;
+    }
 
     public synchronized void setReachable(boolean reachable) {
         this.reachable = reachable;
@@ -49,7 +56,8 @@ public final class SimulatedRegistry implements RegistryTransport {
     private Response answerRequest(Request request) throws IOException {
         Matcher byId = ID_PATH.matcher(request.path());
         if (byId.matches()) {
-            return findVersion(40403, version -> version.path("id").asText().equals(byId.group(1)));
+            boolean hidden = hidesId.test(Integer.parseInt(byId.group(1)));
+            return findVersion(40403, version -> !hidden && version.path("id").asText().equals(byId.group(1)));
         }
         Matcher bySubject = SUBJECT_PATH.matcher(request.path());
         if (!bySubject.matches()) {

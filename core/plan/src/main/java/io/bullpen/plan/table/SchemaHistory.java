@@ -167,14 +167,18 @@ public record SchemaHistory(
                 .map(MissingSchema::id)
                 .collect(Collectors.toCollection(HashSet::new));
         List<MissingSchema> listed = new ArrayList<>();
-        for (MissingSchema missing : lookups.missingSchemas) {
+        // Readers accept the records of a schema from the moment that it is stored, whatever a registry answers later.
+        List<MissingSchema> unknown = lookups.missingSchemas.stream()
+                .filter(missing -> !schemas.containsKey(missing.id()))
+                .toList();
+        for (MissingSchema missing : unknown) {
             if (listedIds.size() < MAX_MISSING_COUNT || listedIds.contains(missing.id())) {
                 listedIds.add(missing.id());
                 listed.add(missing);
             }
         }
-        if (listed.size() == lookups.missingSchemas.size()) {
-            return lookups;
+        if (listed.size() == unknown.size()) {
+            return new SchemaHistory(lookups.schemas, listed, List.of(), List.of(), List.of(), List.of());
         }
         List<Integer> knownIds = Stream.concat(schemas.keySet().stream(), lookups.schemas.keySet().stream())
                 .distinct()

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.source;
 
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.Objects;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.Catalog;
@@ -65,26 +67,43 @@ public final class SchemaRecorder {
     private void serveReaders(StreamEntry stream, List<TaskStatus.PartitionStatus> readers) {
         if (!readers.isEmpty()) {
             busyTables.add(stream.table().name());
-            lookUpSchemas(stream, readers, found -> {
+            lookUpSchemas(stream, readers, index -> readers.get(index).awaitedSchemaIds(), found -> {
                 if (found.stream().allMatch(history -> history.missingSchemas().isEmpty())) {
                     recordHistory(stream, readers, found);
                 } else {
-                    term.schedule(
-                            CONFIRMATION_MILLIS,
-                            () -> lookUpSchemas(stream, readers, confirmed -> recordHistory(stream, readers, confirmed)));
+                    term.schedule(CONFIRMATION_MILLIS, () -> confirmMissingSchemas(stream, readers, found));
                 }
             });
         }
     }
 
+    /** Requests the IDs that {@code first} lacks again, so that a schema which either lookup finds is recorded. */
+    private void confirmMissingSchemas(
+            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, List<SchemaHistory> first) {
+        lookUpSchemas(
+                stream,
+                readers,
+                index -> first.get(index).missingSchemas().stream().map(SchemaHistory.MissingSchema::id).toList(),
+                second -> recordHistory(
+                        stream,
+                        readers,
+                        IntStream.range(0, readers.size())
+                                .mapToObj(index -> first.get(index).withoutOffsets().plus(second.get(index)))
+                                .toList()));
+    }
+
+    /** Passes a history for each of {@code readers} to {@code listener}. */
     private void lookUpSchemas(
-            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, Consumer<List<SchemaHistory>> listener) {
+            StreamEntry stream,
+            List<TaskStatus.PartitionStatus> readers,
+            IntFunction<List<Integer>> idsByReaderIndex,
+            Consumer<List<SchemaHistory>> listener) {
         StreamTable table = stream.table();
         RegistryClient registry = new RegistryClient(transport, table, table.format());
         term.whenDone(
-                Futures.collectAll(readers.stream()
-                        .map(reader -> registry.resolveSchemas(
-                                reader.awaitedSchemaIds(), reader.partition(), reader.endOffset()))
+                Futures.collectAll(IntStream.range(0, readers.size())
+                        .mapToObj(index -> registry.resolveSchemas(
+                                idsByReaderIndex.apply(index), readers.get(index).partition(), readers.get(index).endOffset()))
                         .toList()),
                 listener,
                 failure -> retryLater(table.name(), failure));

@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteWriter;
@@ -72,6 +74,21 @@ class SchemaEvolutionTest extends ClusterFixture {
         assertThat(countRecords("bullpen.results.replayed"))
                 .isEqualTo(countRecords("bullpen.results.totals"))
                 .isGreaterThan(230);
+    }
+
+    @Test
+    void rejectsNoRecordWhoseSchemaEitherLookupFinds() {
+        int secondId = registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD));
+        int thirdId = registry.registerSchema("other", SCHEMA.formatted(QUANTITY_FIELD));
+        Set<Integer> requestedIds = new HashSet<>();
+        registry.hideIds(id -> id == (requestedIds.add(id) ? thirdId : secondId));
+
+        appendRecord(0, secondId, 5L);
+        appendRecord(0, thirdId, 5L);
+        runFeed(4000, firstId, null);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isZero();
     }
 
     @Test
