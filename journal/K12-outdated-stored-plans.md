@@ -8,7 +8,7 @@ The catalog stores plans, so a correction of the binder reaches a query only whe
 of 0.1.0, and now for F24 to F27, L7a and N8. Only the changelog told the owners.
 
 `SHOW QUERIES` now binds each query's SQL again, once, and reports a plan that is not equivalent (`reportsAStoredPlanThatDiffersFromItsSql`). That needs no list of
-corrections. It misses a query whose `*` an added column has widened, and a computed column of a table.
+corrections. It misses the computed columns of tables.
 
 The query is no longer silent, but stays wrong until someone replaces it. Replacing it automatically was not tried. A corrected decimal changes the type and the Avro
 schema of a result column under its consumers, and a rebuild needs source records that retention may have removed. `UpgradeTest` also holds the promise that a stored

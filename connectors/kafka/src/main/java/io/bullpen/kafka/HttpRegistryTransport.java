@@ -1,26 +1,26 @@
 package io.bullpen.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeoutException;
-import java.io.OutputStream;
-import java.io.InputStream;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.HttpsURLConnection;
-import java.net.HttpURLConnection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
 import io.bullpen.environment.log.RegistryTransport;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reaches schema registries over HTTP or HTTPS. A TLS context is shared only for a second, so requests use the current
@@ -123,7 +123,8 @@ final class HttpRegistryTransport implements RegistryTransport {
             if (!token.value().strip().matches("\\p{Graph}+")) {
                 throw new IllegalArgumentException(BEARER_TOKEN + " has characters that a header cannot hold");
             }
-            connection.setRequestProperty("Authorization", "Bearer " + token.value().strip());
+            connection.setRequestProperty(
+                    "Authorization", "Bearer " + token.value().strip());
         }
         return connection;
     }

@@ -61,17 +61,22 @@ public final class ZoneDatabase {
                 first,
                 List.of(),
                 transitions,
-                rules.getTransitionRules().stream().map(ZoneDatabase::convertRule).toList());
+                rules.getTransitionRules().stream()
+                        .map(ZoneDatabase::convertRule)
+                        .toList());
     }
 
     private static ZoneOffsetTransitionRule convertRule(org.threeten.bp.zone.ZoneOffsetTransitionRule rule) {
         return ZoneOffsetTransitionRule.of(
                 Month.of(rule.getMonth().getValue()),
                 rule.getDayOfMonthIndicator(),
-                rule.getDayOfWeek() == null ? null : DayOfWeek.of(rule.getDayOfWeek().getValue()),
+                rule.getDayOfWeek() == null
+                        ? null
+                        : DayOfWeek.of(rule.getDayOfWeek().getValue()),
                 LocalTime.ofSecondOfDay(rule.getLocalTime().toSecondOfDay()),
                 rule.isMidnightEndOfDay(),
-                ZoneOffsetTransitionRule.TimeDefinition.valueOf(rule.getTimeDefinition().name()),
+                ZoneOffsetTransitionRule.TimeDefinition.valueOf(
+                        rule.getTimeDefinition().name()),
                 convertOffset(rule.getStandardOffset()),
                 convertOffset(rule.getOffsetBefore()),
                 convertOffset(rule.getOffsetAfter()));

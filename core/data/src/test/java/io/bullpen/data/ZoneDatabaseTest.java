@@ -1,6 +1,7 @@
 package io.bullpen.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Instant;
 import java.time.zone.ZoneRules;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.bullpen.functions;
 
-import io.bullpen.data.ZoneDatabase;
 import static io.bullpen.functions.FunctionDefinition.defineFunction;
 import static io.bullpen.functions.Parameter.Value.TIMESTAMP;
 
@@ -9,6 +8,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.data.ZoneDatabase;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -60,8 +60,8 @@ public final class TimeFunctions {
             .withParameters(TIMESTAMP, new Parameter.StringLiteral("UTC"))
             .withResultType(arguments ->
                     SqlType.ofTimestamp(Math.max(0, arguments.getFirst().type().precision())))
-            .buildWithKernel(call ->
-                    new ZoneConversion(ZoneDatabase.getRules(parseZone(call.getArgument(1).getText()))));
+            .buildWithKernel(call -> new ZoneConversion(
+                    ZoneDatabase.getRules(parseZone(call.getArgument(1).getText()))));
 
     private TimeFunctions() {}
 

@@ -1,10 +1,10 @@
 package io.bullpen.session;
 
-import io.bullpen.expectation.ExpectedFailure;
-import io.bullpen.catalog.QueryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlState;
+import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +73,29 @@ class DefinitionStatementsTest extends SessionFixture {
         assertThat(queryRows("SELECT ts FROM mirrored LIMIT 1")).containsExactly("A");
         assertThat(queryRows("SELECT s FROM renamed LIMIT 1")).containsExactly("A");
         assertRefused("CREATE OR REPLACE QUERY clean AS SELECT * FROM trades WHERE size > 0", "view \"mirrored\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT *, LENGTH(symbol) AS lot FROM trades",
+                "SELECT symbol, ROW_NUMBER() OVER (PARTITION BY symbol ORDER BY ts) AS lot FROM trades QUALIFY lot = 1",
+                "SELECT symbol, lot FROM trades JOIN symbols USING (symbol)"
+            })
+    void keepsTheMeaningOfAQueryWhoseNameAnAddedColumnHas(String sql) throws InterruptedException {
+        execute("""
+                ALTER TABLE trades ADD COLUMN note VARCHAR;
+                CREATE QUERY upstream AS %s;
+                CREATE VIEW wrapped AS SELECT symbol, lot FROM upstream;
+                CREATE QUERY earlier AS SELECT symbol, lot FROM upstream;
+                ALTER TABLE trades ADD COLUMN lot INT;
+                CREATE QUERY later AS SELECT symbol, lot FROM upstream;
+                CREATE QUERY indirect AS SELECT * FROM wrapped
+                """.formatted(sql));
+
+        assertThat(getQuery("earlier").query().plan())
+                .isEqualTo(getQuery("later").query().plan())
+                .isEqualTo(getQuery("indirect").query().plan());
     }
 
     @Test
@@ -174,7 +197,9 @@ class DefinitionStatementsTest extends SessionFixture {
 
         execute("CREATE QUERY fresh AS " + getQuery("outdated").sql());
 
-        assertThat(getQuery("outdated").query().plan()).as("the stored plan").isEqualTo(getQuery("fresh").query().plan());
+        assertThat(getQuery("outdated").query().plan())
+                .as("the stored plan")
+                .isEqualTo(getQuery("fresh").query().plan());
     }
 
     /** Stores the plan that release 0.2.0 made of ILIKE. */

@@ -1,6 +1,5 @@
 package io.bullpen.simulation;
 
-import java.util.function.IntPredicate;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.environment.log.RegistryTransport;
@@ -11,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,7 +57,8 @@ public final class SimulatedRegistry implements RegistryTransport {
         Matcher byId = ID_PATH.matcher(request.path());
         if (byId.matches()) {
             boolean hidden = hidesId.test(Integer.parseInt(byId.group(1)));
-            return findVersion(40403, version -> !hidden && version.path("id").asText().equals(byId.group(1)));
+            return findVersion(
+                    40403, version -> !hidden && version.path("id").asText().equals(byId.group(1)));
         }
         Matcher bySubject = SUBJECT_PATH.matcher(request.path());
         if (!bySubject.matches()) {

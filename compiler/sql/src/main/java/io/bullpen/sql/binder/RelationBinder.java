@@ -1,7 +1,7 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.data.QueryException;
 import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.Definition;
@@ -139,8 +139,7 @@ final class RelationBinder {
         }
         Definition.View view = findView(name);
         if (view != null) {
-            return context.getExpander()
-                    .expandDefinition(name, view, syntax -> bindView(view, syntax, depth));
+            return context.getExpander().expandDefinition(name, view, syntax -> bindView(view, syntax, depth));
         }
         context.countScan(name);
         return buildScan(
@@ -185,7 +184,8 @@ final class RelationBinder {
     private boolean hidesColumns() {
         return tables.stream()
                 .anyMatch(table -> table instanceof StreamTable stream
-                        && columnCounts.getOrDefault(stream.name(), Integer.MAX_VALUE) < stream.listRecordColumns().size());
+                        && columnCounts.getOrDefault(stream.name(), Integer.MAX_VALUE)
+                                < stream.listRecordColumns().size());
     }
 
     private Relation buildScan(StreamTable table) {

@@ -78,7 +78,8 @@ final class StreamJoinBinder {
         pendingWindow = asOf && window != null && !window.grouped() && !window.isSession() ? window : null;
         left = prepareInput(join.getLeft(), pendingWindow == null ? leftInput : leftInput.withWindow(null), false);
         right = prepareInput(join.getRight(), rightBinder.get(), outer);
-        bounds = new TimeBounds(left.renamed(), pendingWindow == null ? 0 : pendingWindow.inputLagNanos(), right.renamed());
+        bounds = new TimeBounds(
+                left.renamed(), pendingWindow == null ? 0 : pendingWindow.inputLagNanos(), right.renamed());
     }
 
     /** An inner join whose own condition does not bound the times also takes bounds, keys and filters from {@code where}. */

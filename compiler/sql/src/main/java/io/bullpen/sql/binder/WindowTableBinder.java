@@ -248,8 +248,7 @@ final class WindowTableBinder {
         }
         String name = new Arguments(TIME_ZONE, List.of(Literals.ofString(literal.getValueAs(String.class))))
                 .getWord(0, "UTC");
-        return context.locateErrors(
-                argument, () -> TimeFunctions.parseZone(name));
+        return context.locateErrors(argument, () -> TimeFunctions.parseZone(name));
     }
 
     private long bindLength(String parameter, long minimumNanos) {

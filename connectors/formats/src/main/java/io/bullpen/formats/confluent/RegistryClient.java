@@ -1,7 +1,5 @@
 package io.bullpen.formats.confluent;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
@@ -18,7 +16,9 @@ import io.bullpen.plan.table.StreamTable;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

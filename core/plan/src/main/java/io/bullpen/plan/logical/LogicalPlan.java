@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +54,18 @@ public record LogicalPlan(
         return Stream.<Table>concat(
                         listNodes(ScanNode.class).stream().map(ScanNode::table), listReferenceTables().stream())
                 .anyMatch(table -> table.name().equals(tableName));
+    }
+
+    /** Returns this plan with only those result columns that are among {@code retained}. */
+    public LogicalPlan retainColumns(List<Column> retained) {
+        List<Integer> indexes = IntStream.range(0, columns.size())
+                .filter(index -> retained.contains(columns.get(index)))
+                .boxed()
+                .toList();
+        return new LogicalPlan(
+                new ProjectNode(
+                        root.input(), indexes.stream().map(root.columns()::get).toList()),
+                indexes.stream().map(columns::get).toList());
     }
 
     /** Returns true if the plans differ at most in columns that nothing reads, and in generated names. */

@@ -39,7 +39,8 @@ final class PlanSignature {
     private void addValue(@Nullable Object value) {
         switch (value) {
             case Literal _, Table _ -> tokens.add(value);
-            case String name when isGenerated(name) ->
+            case String name
+            when isGenerated(name) ->
                 tokens.add(new GeneratedName(numbersByName.computeIfAbsent(name, _ -> numbersByName.size())));
             case List<?> list -> {
                 tokens.add(list.size());
@@ -49,7 +50,8 @@ final class PlanSignature {
                 addComponents(new ProjectNode(
                         project.input(),
                         project.columns().stream()
-                                .filter(column -> !isGenerated(column.name()) || numbersByName.containsKey(column.name()))
+                                .filter(column ->
+                                        !isGenerated(column.name()) || numbersByName.containsKey(column.name()))
                                 .toList()));
             case RowTopNNode top ->
                 addComponents(new RowTopNNode(

@@ -1,16 +1,16 @@
 package io.bullpen.plan.table;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.ArrayList;
 import io.bullpen.data.Stored;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,8 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofSchema(int id, WriterSchema schema) {
-        return new SchemaHistory(new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(
+                new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
@@ -225,7 +226,8 @@ public record SchemaHistory(
                         .toList(),
                 Stream.concat(additions.stream(), later.additions.stream()).toList(),
                 List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets,
-                List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets, allRanges);
+                List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets,
+                allRanges);
     }
 
     /** Returns the part that holds for any topic. */
@@ -242,6 +244,9 @@ public record SchemaHistory(
                         .toList(),
                 additions,
                 legacyEndOffsets,
-                lenientEndOffsets, checkedRanges.stream().filter(range -> range.endOffset() > startOffsets.get(range.partition())).toList());
+                lenientEndOffsets,
+                checkedRanges.stream()
+                        .filter(range -> range.endOffset() > startOffsets.get(range.partition()))
+                        .toList());
     }
 }

@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.protocol;
 
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
@@ -12,6 +9,9 @@ import io.bullpen.formats.confluent.ConfluentFormat;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -176,7 +176,9 @@ public final class RecordClassifier {
      * time is not capped and whose offset follows its predecessor's. Leaves the cursor where it was.
      */
     int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
-        int validCount = hasArrays || mayHaveLateSchema(partition, record) ? 0 : countValidRows(partition, columns, firstRow, maxCount);
+        int validCount = hasArrays || mayHaveLateSchema(partition, record)
+                ? 0
+                : countValidRows(partition, columns, firstRow, maxCount);
         long[] times = columns[timeColumnIndex].getWords();
         long firstOffset = record.getOffset();
         long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);

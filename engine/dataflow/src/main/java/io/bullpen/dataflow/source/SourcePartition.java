@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
@@ -8,6 +7,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayDeque;

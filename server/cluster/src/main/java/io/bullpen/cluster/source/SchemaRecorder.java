@@ -1,9 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -12,14 +8,18 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.formats.confluent.RegistryClient;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,12 +83,15 @@ public final class SchemaRecorder {
         lookUpSchemas(
                 stream,
                 readers,
-                index -> first.get(index).missingSchemas().stream().map(SchemaHistory.MissingSchema::id).toList(),
+                index -> first.get(index).missingSchemas().stream()
+                        .map(SchemaHistory.MissingSchema::id)
+                        .toList(),
                 second -> recordHistory(
                         stream,
                         readers,
                         IntStream.range(0, readers.size())
-                                .mapToObj(index -> first.get(index).withoutOffsets().plus(second.get(index)))
+                                .mapToObj(index ->
+                                        first.get(index).withoutOffsets().plus(second.get(index)))
                                 .toList()));
     }
 
@@ -103,26 +106,32 @@ public final class SchemaRecorder {
         term.whenDone(
                 Futures.collectAll(IntStream.range(0, readers.size())
                         .mapToObj(index -> registry.resolveSchemas(
-                                idsByReaderIndex.apply(index), readers.get(index).partition(), readers.get(index).endOffset()))
+                                idsByReaderIndex.apply(index),
+                                readers.get(index).partition(),
+                                readers.get(index).endOffset()))
                         .toList()),
                 listener,
                 failure -> retryLater(table.name(), failure));
     }
 
-    private void recordHistory(StreamEntry stream, List<TaskStatus.PartitionStatus> readers, List<SchemaHistory> lookups) {
+    private void recordHistory(
+            StreamEntry stream, List<TaskStatus.PartitionStatus> readers, List<SchemaHistory> lookups) {
         String name = stream.table().name();
         lookups.stream()
                 .flatMap(history -> history.missingSchemas().stream())
                 .findFirst()
                 .ifPresent(missing -> LOGGER.warn(
-                        "Table {} rejects records whose schema IDs are not in the registry, such as {}", name, missing.id()));
+                        "Table {} rejects records whose schema IDs are not in the registry, such as {}",
+                        name,
+                        missing.id()));
         term.whenDone(
                 control.recordChanges(catalog -> {
                     StreamEntry latest = catalog.streams().get(name);
                     return latest != null
                                     && latest.table().equals(stream.table())
                                     && latest.topicId().equals(stream.topicId())
-                            ? List.of(new CatalogChange.AddSchemaHistory(name, summarizeLookups(latest.schemaHistory(), readers, lookups)))
+                            ? List.of(new CatalogChange.AddSchemaHistory(
+                                    name, summarizeLookups(latest.schemaHistory(), readers, lookups)))
                             : List.of();
                 }),
                 _ -> busyTables.remove(name),

@@ -71,16 +71,12 @@ public final class CatalogLookup {
     /** Returns the views and functions by name, and each query as a view. The caller owns the map. */
     public static Map<String, Definition> collectDefinitions(Catalog catalog) {
         Map<String, Definition> definitions = new TreeMap<>(catalog.definitions());
-        for (QueryEntry entry : listCurrentQueries(catalog)) {
-            definitions.put(
-                    entry.query().name(),
-                    new Definition.View(
-                            entry.query().name(),
-                            entry.owner(),
-                            entry.sql(),
-                            entry.query().plan().columns()));
-        }
+        List<QueryEntry> queries = listCurrentQueries(catalog);
+        queries.forEach(
+                entry -> definitions.put(entry.query().name(), QueryBindings.describeQuery(entry, new TreeMap<>())));
         listTables(catalog).forEach(table -> definitions.remove(table.name()));
+        queries.forEach(entry ->
+                definitions.replace(entry.query().name(), QueryBindings.createView(catalog, entry, definitions)));
         return definitions;
     }
 

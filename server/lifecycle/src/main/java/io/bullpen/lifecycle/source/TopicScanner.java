@@ -130,7 +130,9 @@ final class TopicScanner {
     private CompletableFuture<Void> resolveSchemas(int partition, FetchedRecords fetched) {
         return new RegistryClient(registry, stream.table(), stream.table().format())
                 .resolveSchemas(
-                        classifier.collectUnknownSchemaIds(partition, fetched.records()).ids(),
+                        classifier
+                                .collectUnknownSchemaIds(partition, fetched.records())
+                                .ids(),
                         partition,
                         fetched.endOffset())
                 .thenAcceptAsync(

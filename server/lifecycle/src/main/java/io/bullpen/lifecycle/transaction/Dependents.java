@@ -106,11 +106,13 @@ public final class Dependents {
         Optional<LogicalPlan> current = before.tryBindUse(dependent);
         Predicate<LogicalPlan> isUnchanged;
         if (!catalog.definitions().containsKey(dependent.name())) {
-            LogicalPlan expected = current.orElseGet(
-                    () -> CatalogLookup.requireQuery(catalog, dependent.name()).query().plan());
+            LogicalPlan expected = current.orElseGet(() -> CatalogLookup.requireQuery(catalog, dependent.name())
+                    .query()
+                    .plan());
             isUnchanged = expected::isEquivalentTo;
         } else if (dependent instanceof Definition.View view) {
-            isUnchanged = plan -> plan.columns().equals(current.map(LogicalPlan::columns).orElse(view.columns()));
+            isUnchanged = plan ->
+                    plan.columns().equals(current.map(LogicalPlan::columns).orElse(view.columns()));
         } else {
             isUnchanged = _ -> true;
         }

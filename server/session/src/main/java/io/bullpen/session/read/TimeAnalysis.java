@@ -2,6 +2,7 @@ package io.bullpen.session.read;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
@@ -244,8 +245,7 @@ public final class TimeAnalysis {
 
     /** Bounds the offset from UTC of the time zone {@code zone} at {@code instants}. */
     private static TimeRange boundZoneOffset(Expression zone, TimeRange instants) {
-        ZoneRules rules =
-                TimeFunctions.parseZone(String.valueOf(((Literal) zone).text())).getRules();
+        ZoneRules rules = ZoneDatabase.getRules(TimeFunctions.parseZone(String.valueOf(((Literal) zone).text())));
         Instant last = Instant.EPOCH.plusNanos(instants.lastNanos());
         TimeRange offsets = TimeRange.EMPTY;
         for (Instant instant = Instant.EPOCH.plusNanos(instants.firstNanos()); !instant.isAfter(last); ) {

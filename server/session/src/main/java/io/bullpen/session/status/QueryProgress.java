@@ -5,6 +5,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.lifecycle.lookup.QueryBindings;
 import io.bullpen.lifecycle.query.FirstWindow;
 import io.bullpen.runtime.stateless.DroppedRows;
 import io.bullpen.sql.SqlScript;
@@ -55,8 +56,9 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
     }
 
     private Stream<String> describeOutdatedPlan() {
-        return entry.isCurrent() && OutdatedPlans.isOutdated(catalog, entry)
-                ? Stream.of("runs an outdated plan, whose results can differ from those of its SQL; run CREATE OR REPLACE QUERY")
+        return entry.isCurrent() && QueryBindings.isOutdated(catalog, entry)
+                ? Stream.of(
+                        "runs an outdated plan, whose results can differ from those of its SQL; run CREATE OR REPLACE QUERY")
                 : Stream.empty();
     }
 

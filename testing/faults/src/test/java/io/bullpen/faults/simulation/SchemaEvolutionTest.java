@@ -1,13 +1,13 @@
 package io.bullpen.faults.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.simulation.SimulatedRegistry;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,7 +106,8 @@ class SchemaEvolutionTest extends ClusterFixture {
         assertThat(countRecords("bullpen.rejected.events")).isEqualTo(recordCount);
         assertThat(getCatalog().getStream("events").schemaHistory().toString()).hasSizeLessThan(5000);
 
-        assertThat(registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD))).isEqualTo(nextId);
+        assertThat(registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD)))
+                .isEqualTo(nextId);
         runFeed(1000, nextId, 5L);
         execute("CREATE QUERY replayed WITH ('start' = 'earliest') AS " + TOTALS);
         registry.setReachable(false);

@@ -1,8 +1,8 @@
 package io.bullpen.reference.expression;
 
-import io.bullpen.data.ZoneDatabase;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.ZoneDatabase;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -115,8 +115,9 @@ public final class TimeValues {
     }
 
     static Object convertToZone(long nanos, String zone) {
-        Instant local =
-                LocalDateTime.ofInstant(toInstant(nanos), ZoneDatabase.getRules(zone).getOffset(toInstant(nanos))).toInstant(ZoneOffset.UTC);
+        Instant local = LocalDateTime.ofInstant(
+                        toInstant(nanos), ZoneDatabase.getRules(zone).getOffset(toInstant(nanos)))
+                .toInstant(ZoneOffset.UTC);
         try {
             return Math.addExact(nanos, ChronoUnit.NANOS.between(toInstant(nanos), local));
         } catch (ArithmeticException _) {
