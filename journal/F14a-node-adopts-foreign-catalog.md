@@ -13,3 +13,4 @@ data has the same ID, so stop all nodes before restoring one at the same address
 
 The added request shifted the simulation's timing, and `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatIsBehind` failed: its query
 merged at a lead of 1.1 s, which is allowed. That test now lets the primary fall 3 s behind first, with the same assertions.
+It still fails if the bound on the lead is lifted.

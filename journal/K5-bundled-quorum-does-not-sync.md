@@ -13,3 +13,6 @@ cost is that of Kafka's own syncs, with which one broker had a worst p99 of 5.9 
 The test checks the configuration; no power loss was repeated.
 
 The fault tests and `scripts/measure-targets` now disable the sync explicitly, so their conditions are unchanged.
+
+`bench --brokers 3` with three queries at 2,000 events/s verified its output with and without the sync. Its commit p99 was 3.8 s and
+3.0 s, in one run of 12 s each on a busy machine, which is too little to quantify the cost.

@@ -11,3 +11,5 @@ option.
 The flag `--data-dir` now hides the configured options that select a cluster, and `--url` hides a configured `data-dir`, which
 `bench` would prefer. For `cluster start` it hides only `kafka`, so that configured credentials still apply. Nodes are unaffected,
 because their `--data-dir` only holds files.
+
+The reproduction script passes after the fix, unchanged.
