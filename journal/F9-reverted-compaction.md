@@ -9,3 +9,5 @@ asked for the topic's current policy, which says nothing about its past.
 
 `PartitionFetch.checkComplete` now fails every source fetch that skips an offset without a record or a marker. The simulated log uses the same
 check. The cost: a topic that was compacted before its table existed can be read only above the compacted offsets. The archive is not consulted for compacted offsets.
+
+The script passes: the query is `failed`, and its detail names the compaction.

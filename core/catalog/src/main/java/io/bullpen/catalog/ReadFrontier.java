@@ -19,6 +19,11 @@ public record ReadFrontier(long offset, long releasedNanos) {
         stream.getArrivalBounds(partition)
                 .bounds()
                 .forEach(bound -> offsets.add(bound.offsets().end()));
+        // The records from before an upgrade keep the rules of release 0.1.0, which had no bounds.
+        List<Long> legacyEnds = stream.schemaHistory().legacyEndOffsets();
+        if (legacyEnds == null || partition < legacyEnds.size()) {
+            offsets.add(legacyEnds == null ? Long.MAX_VALUE : legacyEnds.get(partition));
+        }
         stream.committedSideOutputs().getOrDefault(partition, List.of()).forEach(range -> offsets.add(range.end()));
         stream.marks().forEach(mark -> mark.findPoint(partition).ifPresent(point -> offsets.add(point.offset())));
         for (DataflowEntry dataflow : catalog.listDataflows(table)) {

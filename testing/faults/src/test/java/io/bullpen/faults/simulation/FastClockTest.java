@@ -13,8 +13,11 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.plan.table.SchemaHistory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -233,6 +236,58 @@ class FastClockTest extends ClusterFixture {
 
         assertOutputEqualsReference();
         assertThat(countRecords("bullpen.results.totals")).isEqualTo(1);
+    }
+
+    @Test
+    void boundsNoRecordThatPrecedesTheUpgradeFromTheFirstRelease() {
+        startClusterWithoutQuery("off");
+        runFeed(1000);
+        appendFastEvent(FIFTY_MINUTES);
+        List<Long> endOffsets =
+                log.listOffsets("events").stream().map(OffsetRange::end).toList();
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ ->
+                        List.of(new CatalogChange.AddSchemaHistory("events", SchemaHistory.ofLegacyEnd(endOffsets)))));
+        appendFastEvent(FIFTY_MINUTES);
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(5000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K20", message = "late records")
+    void makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime() {
+        startClusterWithoutQuery("off");
+        appendFastEvent(70_000);
+        runFeed(15_000);
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(5000);
+
+        assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K9", message = "replayable offsets")
+    void keepsRetainedRecordsReplayableBeyondTheLimitOfBounds() {
+        startClusterWithoutQuery("off");
+        List<ArrivalBound> bounds = new ArrayList<>();
+        for (long offset = 0; offset <= ArrivalBounds.MAX_COUNT; offset++) {
+            appendFastEvent(61_500);
+            bounds.add(new ArrivalBound(
+                    0,
+                    new OffsetRange(offset, offset + 1),
+                    Duration.ofMillis(simulator.getEpochMillis()).toNanos()));
+        }
+        StreamEntry stream = getCatalog()
+                .apply(List.of(new CatalogChange.AddArrivalBounds("events", bounds)))
+                .getStream("events");
+
+        List<OffsetRange> retained = log.listOffsets("events");
+        assertThat(stream.listReplayableOffsets(retained))
+                .as("replayable offsets")
+                .isEqualTo(retained);
     }
 
     private void appendFastEvent(long clockErrorMillis) {
