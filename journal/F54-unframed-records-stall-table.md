@@ -14,4 +14,7 @@ The first attempt shared one `java.net.http.HttpClient` between the requests. It
 and had rejected 4,323 records after 30 s. The transport now uses `HttpURLConnection`.
 
 Cost: one stored component, and one field in the status of a partition. Each ID still takes two requests, as the manual promises, so a feed with more new IDs than the registry
-can answer still falls behind. At a load average of 25 on 8 cores the script still fails, with 4,448 records rejected after 30 s.
+can answer still falls behind.
+
+The script still failed in both runs, with 4,448 and 3,315 records rejected after 30 s, at load averages above 20 on 8 cores. Its registry then answered `curl` 370 times a second,
+so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess. It has not run on an idle machine. Left to try: list the registry's IDs in one request, where it supports that.
