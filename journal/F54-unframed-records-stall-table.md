@@ -18,3 +18,4 @@ can answer still falls behind.
 
 The script still failed in both runs, with 4,448 and 3,315 records rejected after 30 s, at load averages above 20 on 8 cores. Its registry then answered `curl` 370 times a second,
 so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess. It has not run on an idle machine. Left to try: list the registry's IDs in one request, where it supports that.
+`sendsFewerRequestsThanThereAreUnframedRecords` is the expected failure.

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.simulation.SimulatedRegistry;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +92,21 @@ class SchemaEvolutionTest extends ClusterFixture {
 
         assertOutputEqualsReference();
         assertThat(countRecords("bullpen.rejected.events")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "F54", message = "registry requests")
+    void sendsFewerRequestsThanThereAreUnframedRecords() {
+        List<Integer> requestedIds = new ArrayList<>();
+        registry.hideIds(requestedIds::add);
+
+        for (int index = 1; index <= 1000; index++) {
+            appendRecord(0, firstId + index, 5L);
+        }
+        runFeed(5000, firstId, null);
+
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(1000);
+        assertThat(requestedIds).as("registry requests").hasSizeLessThan(1000);
     }
 
     @Test
