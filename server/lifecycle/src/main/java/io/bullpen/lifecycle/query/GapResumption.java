@@ -207,7 +207,11 @@ public final class GapResumption {
                 return created;
             });
             changes.addAll(version.predecessorChanges());
-            changes.add(version.toEntry(latest.nextId() + index, successor, startNanos, List.of()));
+            changes.add(version.toEntry(
+                    latest.nextId() + index,
+                    successor,
+                    Math.max(startNanos, queries.get(index).query().startNanos()),
+                    List.of()));
         }
         return changes;
     }

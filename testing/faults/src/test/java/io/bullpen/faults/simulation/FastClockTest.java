@@ -290,6 +290,23 @@ class FastClockTest extends ClusterFixture {
                 .isEqualTo(retained);
     }
 
+    @Test
+    @ExpectedFailure(bug = "K20a", message = "rejected records")
+    void rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery() {
+        startClusterWithoutQuery("off");
+        appendEvent(0, 2 * FIFTY_MINUTES);
+        appendEvent(1, 2 * FIFTY_MINUTES);
+        runFeed(2000);
+        cluster.getProcess("coordinator").setClockErrorMillis(-FIFTY_MINUTES);
+        execute("CREATE QUERY totals AS " + TOTALS);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertThat(countRecords("bullpen.rejected.events"))
+                .as("rejected records")
+                .isZero();
+    }
+
     private void appendFastEvent(long clockErrorMillis) {
         long timeMillis = simulator.getEpochMillis() + clockErrorMillis;
         String row = "{\"name\":\"fast\",\"event_time\":%d}".formatted(timeMillis);

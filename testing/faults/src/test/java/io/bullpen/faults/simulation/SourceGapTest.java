@@ -85,6 +85,17 @@ class SourceGapTest extends ClusterFixture {
     }
 
     @Test
+    void keepsAStartThatFollowsTheGap() {
+        execute("CREATE QUERY scheduled WITH ('start' = '2027-01-08 00:01:40') AS " + TOTALS);
+        failQueries(Loss.RETENTION);
+        execute(RESUME);
+        runFeed(90_000);
+
+        assertThat(readResults("scheduled")).contains("{\"name\":\"k0\",\"total\":1}");
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void verifierReportsAnExtraRowAfterTheGap() {
         failQueries(Loss.RETENTION);
         execute(RESUME);
