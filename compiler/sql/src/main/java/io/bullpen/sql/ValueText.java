@@ -83,7 +83,9 @@ public final class ValueText {
                 case BIGINT, INTERVAL -> parseNumber(text).longValueExact();
                 case DOUBLE -> toFiniteDouble(parseNumber(text));
                 case DECIMAL -> rescaleDecimal(parseNumber(text), type);
-                case TIMESTAMP -> truncateTimestamp(parseTimestamp(text), type);
+                case TIMESTAMP ->
+                    Math.multiplyExact(
+                            Math.floorDiv(parseTimestamp(text), type.getResolutionNanos()), type.getResolutionNanos());
             };
         } catch (ArithmeticException _) {
             throw new QueryException(

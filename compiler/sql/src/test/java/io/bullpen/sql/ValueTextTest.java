@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,5 +39,11 @@ class ValueTextTest {
         assertThatThrownBy(() -> ValueText.parseValue(text, SqlType.ofDecimal(4, 2)))
                 .isInstanceOf(QueryException.class)
                 .hasMessageContaining(text);
+    }
+
+    @Test
+    void refusesATimestampThatRoundsBelowTheRange() {
+        assertThatThrownBy(() -> ValueText.parseValue("1677-09-21 00:12:44", SqlType.DATE))
+                .hasMessageContaining("does not fit");
     }
 }

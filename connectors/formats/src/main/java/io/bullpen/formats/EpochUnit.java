@@ -33,18 +33,36 @@ public final class EpochUnit {
     /** The times from 0 to below this one are unit errors. It is 0 if the unit is declared. */
     private final long firstPlausibleNanos;
 
+    /** True for results, which arithmetic can move outside the years that input may have. */
+    private final boolean acceptsAllTimes;
+
     private EpochUnit(SqlType type, long unitNanos, long firstPlausibleNanos) {
+        this(type, unitNanos, firstPlausibleNanos, false);
+    }
+
+    private EpochUnit(SqlType type, long unitNanos, long firstPlausibleNanos, boolean acceptsAllTimes) {
+        this.acceptsAllTimes = acceptsAllTimes;
         this.type = type;
         this.unitNanos = unitNanos;
         this.firstPlausibleNanos = firstPlausibleNanos;
         resolutionNanos = type.getResolutionNanos();
-        minEpoch = Math.ceilDiv(FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
-        maxEpoch = (END_SECOND * NANOS_PER_SECOND - 1) / unitNanos;
+        minEpoch = Math.ceilDiv(acceptsAllTimes ? Long.MIN_VALUE : FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
+        maxEpoch = (acceptsAllTimes ? Long.MAX_VALUE : END_SECOND * NANOS_PER_SECOND - 1) / unitNanos;
     }
 
     /** Returns a unit that an option or a schema states. */
     public static EpochUnit ofDeclared(SqlType type, long unitNanos) {
         return new EpochUnit(type, unitNanos, 0);
+    }
+
+    /** Returns the unit of a result column. */
+    static EpochUnit ofResult(SqlType type) {
+        return new EpochUnit(type, type.getResolutionNanos(), 0, true);
+    }
+
+    /** Returns a unit that a schema states, for the type and the range of this one. */
+    EpochUnit withDeclaredUnit(long declaredNanos) {
+        return new EpochUnit(type, declaredNanos, 0, acceptsAllTimes);
     }
 
     public static EpochUnit ofAssumed(SqlType type, long unitNanos) {
@@ -78,9 +96,17 @@ public final class EpochUnit {
 
     public long convertInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
         if (epochSecond < FIRST_SECOND || epochSecond >= END_SECOND) {
-            throw new InvalidRecordException("second " + epochSecond + " is outside the years 1678 to 2261");
+            checkResultInstant(epochSecond, nanoOfSecond);
         }
         return truncateNanos(epochSecond * NANOS_PER_SECOND + nanoOfSecond);
+    }
+
+    private void checkResultInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
+        boolean fitsWord =
+                Math.floorDiv(epochSecond * NANOS_PER_SECOND + nanoOfSecond, NANOS_PER_SECOND) == epochSecond;
+        if (!acceptsAllTimes || !fitsWord) {
+            throw new InvalidRecordException("second " + epochSecond + " is outside the years 1678 to 2261");
+        }
     }
 
     /** Converts the epoch {@code unscaled / 10^scale}. */

@@ -37,12 +37,22 @@ public final class FieldReader {
 
     /** {@code timestampUnitNanos} is the table's {@code 'timestamp-unit'}. */
     FieldReader(Column column, @Nullable Long timestampUnitNanos, boolean legacy) {
+        this(
+                column,
+                (legacy
+                                ? EpochUnit.ofAssumed(
+                                        column.type(), column.type().getResolutionNanos())
+                                : EpochUnit.ofPrecision(column.type()))
+                        .applyOption(timestampUnitNanos),
+                legacy);
+    }
+
+    FieldReader(Column column, EpochUnit epochUnit, boolean legacy) {
+        this.epochUnit = epochUnit;
         this.legacy = legacy;
         timestamps = new TimestampParser(legacy);
         SqlType type = column.type();
         domain = new ColumnDomain(column);
-        epochUnit = (legacy ? EpochUnit.ofAssumed(type, type.getResolutionNanos()) : EpochUnit.ofPrecision(type))
-                .applyOption(timestampUnitNanos);
         target = new Vector(type);
         strings = domain.kind == TypeKind.VARCHAR ? new PendingStrings() : null;
     }
@@ -61,6 +71,11 @@ public final class FieldReader {
     /** Returns true if the column is read as release 0.1.0 read it. docs/upgrading.md lists the differences. */
     public boolean isLegacy() {
         return legacy;
+    }
+
+    /** Returns the conversion of this column's times from a unit that a schema states. */
+    public EpochUnit createDeclaredUnit(long unitNanos) {
+        return epochUnit.withDeclaredUnit(unitNanos);
     }
 
     public Column getColumn() {

@@ -85,7 +85,9 @@ public final class RowDecoder {
 
     /** Returns a decoder of what a {@link RowEncoder} of {@code format} and {@code columns} writes. */
     public static RowDecoder createForResults(DataFormat format, List<Column> columns) {
-        List<FieldReader> readers = createReaders(columns, null, _ -> false);
+        List<FieldReader> readers = columns.stream()
+                .map(column -> new FieldReader(column, EpochUnit.ofResult(column.type()), false))
+                .toList();
         return new RowDecoder(RecordFormat.of(format).createResultParser(readers), readers, List.of(), readers);
     }
 

@@ -124,6 +124,23 @@ class RowEncoderTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void readsBackTimestampsOutsideTheRangeOfInput(DataFormat format) {
+        for (SqlType type :
+                List.of(SqlType.ofTimestamp(9), SqlType.ofTimestamp(6), SqlType.ofTimestamp(0), SqlType.DATE)) {
+            List<Column> columns = List.of(new Column("valid_to", type, true));
+            for (long limitNanos : List.of(Long.MIN_VALUE, Long.MAX_VALUE)) {
+                long timeNanos = limitNanos - limitNanos % type.getResolutionNanos();
+                byte[] record = RowFormats.encodeRow(new Object[] {timeNanos}, columns, format);
+                Vector[] vectors = RandomRows.createVectors(columns, 1);
+                assertThat(RowDecoder.createForResults(format, columns).decodeRow(record, 0, record.length, vectors, 0))
+                        .isNull();
+                assertThat(vectors[0].getObject(0)).isEqualTo(timeNanos);
+            }
+        }
+    }
+
     @Test
     void joinsEscapedKeyValues() {
         Vector[] keys = {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.Stored;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Map;
  * @param resultOffsets by ID of a new version, the end offsets of its topic before its first row
  * @param sideOutputOffsets by name, the end offsets of the late and the rejected topic
  * @param sourceOffsets by partition, an offset from which no side output lies below {@code sideOutputOffsets}
+ * @param sourceReplaced true if the topic may have been replaced or truncated, so that its offsets do not show the loss
+ * @param removedWriters the versions that left the catalog with the failed dataflows, and had other columns than the new ones
  */
 @Stored("SourceGap")
 public record SourceGap(
@@ -23,11 +26,24 @@ public record SourceGap(
         @Stored("endNanos") long endNanos,
         @Stored("resultOffsets") Map<Integer, List<Long>> resultOffsets,
         @Stored("sideOutputOffsets") Map<String, List<Long>> sideOutputOffsets,
-        @Stored("sourceOffsets") List<Long> sourceOffsets)
+        @Stored("sourceOffsets") List<Long> sourceOffsets,
+
+        @Stored(value = "sourceReplaced", defaultJson = "true")
+        boolean sourceReplaced,
+
+        @Stored(value = "removedWriters", defaultJson = "[]")
+        List<RemovedWriter> removedWriters)
         implements CatalogChange {
+    /** A version whose rows may remain in the result topic with the ID {@code topicId}. */
+    public record RemovedWriter(
+            @Stored("topicId") String topicId,
+            @Stored("queryId") int queryId,
+            @Stored("columns") List<Column> columns) {}
+
     /** Returns a gap in the late and rejected records alone. It exempts no output from verification. */
     public static SourceGap ofSideOutputs(String table, String cause) {
-        return new SourceGap(table, cause, Long.MIN_VALUE, Long.MIN_VALUE, Map.of(), Map.of(), List.of());
+        return new SourceGap(
+                table, cause, Long.MIN_VALUE, Long.MIN_VALUE, Map.of(), Map.of(), List.of(), false, List.of());
     }
 
     public boolean affectsResults() {

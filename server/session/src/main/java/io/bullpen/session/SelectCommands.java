@@ -162,7 +162,8 @@ final class SelectCommands {
         } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
             mebibytes = 0;
         }
-        return budget.openCursor(mebibytes, () -> select.transformRows(openStoredRows(catalog, source.name())));
+        return budget.openGrowingCursor(
+                mebibytes, reservation -> select.transformRows(openStoredRows(catalog, source.name()), reservation));
     }
 
     private ResultCursor<List<@Nullable Object>> openStoredRows(Catalog catalog, String name)
@@ -185,10 +186,8 @@ final class SelectCommands {
     private ResultCursor<List<@Nullable Object>> openPreview(BoundedQuery query) throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
             ProjectNode root = query.plan().root();
-            return budget.openCursor(
-                    QueryPreview.MAX_MEBIBYTES,
-                    () -> new OrderedRows(
-                            query, createReplay(1).openRows(root, NamedExpression.toReferences(root.columns()), null)));
+            return orderStreamRows(
+                    query, () -> createReplay(1).openRows(root, NamedExpression.toReferences(root.columns()), null));
         }
         TimeConditions.refusePreview(query.plan());
         if (query.limit() == null) {
@@ -197,11 +196,18 @@ final class SelectCommands {
                     "stream \"%s\" has no end; add LIMIT for a preview, bound its event time, or write CREATE QUERY name AS SELECT ..."
                             .formatted(query.plan().findStream().name()));
         }
-        return budget.openCursor(
-                QueryPreview.MAX_MEBIBYTES,
-                () -> new OrderedRows(
-                        query,
-                        new QueryPreview(
-                                log, control, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices)));
+        return orderStreamRows(
+                query,
+                () -> new QueryPreview(
+                        log, control, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
+    }
+
+    /** The operators may use all of their memory, so the rows of a sort come on top of it. */
+    private ResultCursor<List<@Nullable Object>> orderStreamRows(
+            BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows) throws InterruptedException {
+        return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
+            reservation.accept((long) QueryPreview.MAX_MEBIBYTES << 20);
+            return new OrderedRows(query, rows.openCursor(), reservation);
+        });
     }
 }

@@ -11,6 +11,8 @@ import io.bullpen.environment.log.LogPartition;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads the results of a query that is replaced or dropped. */
 class ChangedResultsTest extends SessionFixture {
@@ -89,6 +91,18 @@ class ChangedResultsTest extends SessionFixture {
         assertThat(queryRows("FETCH d", "bid")).containsExactly("3");
     }
 
+    @Test
+    void refusesRowsOfADefinitionThatAGapHasRemoved() throws InterruptedException {
+        createQuery("avro", "1 AS bid, 2 AS ask");
+        appendValue(TOPIC, 0, "\2\4");
+        execute(EXCHANGE_COLUMNS);
+        failAndResumeAfterGap("q");
+        assertThatThrownBy(() -> queryRows("SELECT * FROM q")).hasMessageContaining("replaced");
+        execute("DECLARE c CURSOR FOR SUBSCRIBE q");
+        appendValue(TOPIC, 0, "\4\2");
+        assertThat(queryRows("FETCH c", "ask")).containsExactly("2");
+    }
+
     private void subscribeToAvroQuery() throws InterruptedException {
         createQuery("avro", "1 AS bid, 2 AS ask");
         execute("DECLARE c CURSOR FOR SUBSCRIBE q");
@@ -98,5 +112,29 @@ class ChangedResultsTest extends SessionFixture {
         execute("CREATE QUERY q WITH ('format' = '%s', 'partitions' = 1) AS SELECT %s FROM trades"
                 .formatted(format, selectList));
         control.earliestCutsByDataflow.put(getDataflow("q").id(), toNanos(1000));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '~', textBlock = """
+            7; 7; 'x'; 7
+            1.50; 1.50; 'x'; 1.50
+            1.9; 1.9; 1::BIGINT; 1
+            1::BIGINT; 5000000000; 1; NULL
+            'x'; "12"; 1; 12
+            'x'; "x"; 1.5; NULL
+            TRUE; true; 1; 1
+            TRUE; true; 'x'; TRUE
+            7; 7; TRUE; t
+            ts; "2027-01-08T00:00:00.000Z"; 1::BIGINT; NULL
+            1::BIGINT; 5000000000000; ts; NULL
+            ts; "2027-01-08T01:00:00.000Z"; ts::DATE; 2027-01-08
+            7; null; 'x'; NULL
+            """)
+    void convertsEarlierJsonValuesOfAnotherType(
+            String oldExpression, String json, String newExpression, String expected) throws InterruptedException {
+        createQuery("json", oldExpression + " AS x, symbol");
+        appendValue(TOPIC, 0, "{\"x\":%s,\"symbol\":\"A\"}".formatted(json));
+        execute("CREATE OR REPLACE QUERY q AS SELECT symbol, %s AS x, 1 AS added FROM trades".formatted(newExpression));
+        assertThat(queryRows("SELECT * FROM q")).containsExactly("A|" + expected + "|NULL");
     }
 }

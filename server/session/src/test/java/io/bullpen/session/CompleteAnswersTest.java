@@ -12,6 +12,8 @@ import io.bullpen.simulation.Simulator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,13 +44,10 @@ class CompleteAnswersTest extends SessionFixture {
     @Test
     void previewsAllOfAPartitionWhileAnotherHasAnOpenTransaction() throws InterruptedException {
         topics.appendTransaction(new LogPartition("trades", 0), ByteSlice.EMPTY, 3_600_000, true);
-        for (int index = 0; index < 1000; index++) {
-            appendValue(
-                    "trades",
-                    1,
-                    "{\"symbol\":\"%s\",\"ts\":\"2027-01-07 00:00:00\"}".formatted(index + "A".repeat(50_000)));
+        for (int index = 0; index < 20_000; index++) {
+            appendValue("trades", 1, "{\"symbol\":\"%s\",\"ts\":\"2027-01-07 00:00:00\"}".formatted("A".repeat(1000)));
         }
-        assertThat(queryRows(COUNTS, "n")).containsExactly("1000");
+        assertThat(queryRows(COUNTS, "n")).containsExactly("20000");
     }
 
     @ParameterizedTest
@@ -163,5 +162,51 @@ class CompleteAnswersTest extends SessionFixture {
     private static String bindTimes(String sql) {
         return sql.replace(":first", "TIMESTAMP '2027-01-07 00:00:10'")
                 .replace(":last", "TIMESTAMP '2027-01-07 00:00:20'");
+    }
+
+    @Test
+    void refusesARangeWithACompactedRecord() {
+        appendTrades(0, 3000);
+        appendTrade(1, ORIGIN_MILLIS + 60_000);
+        topics.compactRecord(new LogPartition("trades", 0), 1500);
+        assertThatThrownBy(() -> queryRows(bindTimes("SELECT ts FROM trades WHERE ts BETWEEN :first AND :last")))
+                .hasMessageContaining("compaction");
+    }
+
+    @Test
+    void refusesARangeFromBeforeTheTopicWasCreatedAgain() throws InterruptedException {
+        appendTrades(0, 3000);
+        execute("CREATE QUERY q WITH ('start' = 'earliest') AS SELECT ts FROM trades");
+        topics.deleteTopic("trades");
+        topics.ensureTopic("trades", 2);
+        failAndResumeAfterGap("q");
+        appendTrade(0, 0);
+        appendTrade(1, 0);
+        String range = bindTimes(" WHERE ts BETWEEN :first AND :last");
+        assertThatThrownBy(() -> queryRows("SELECT ts FROM trades" + range))
+                .hasMessageContaining("replaced or truncated");
+        for (String statement : List.of("EXPLAIN RESULT OF q", "COMPARE QUERY q WITH (SELECT ts FROM trades)")) {
+            assertThatThrownBy(() -> queryRows(statement + range)).hasMessageContaining("resumed after a gap");
+        }
+        assertThat(queryRows("SELECT ts FROM trades WHERE ts > '2027-01-09'")).isEmpty();
+    }
+
+    @Test
+    void asksTheRegistryAgainBeforeOmittingARecord() throws InterruptedException {
+        topics.ensureTopic("quotes", 1);
+        execute(CREATE_TRADES
+                .replace("trades", "quotes")
+                .replace("'json'", "'avro-confluent', 'schema-registry-url' = 'http://localhost'"));
+        appendValue("quotes", 0, "\0\0\0\0\1\2A\2");
+        logCalls.clear();
+        logCallListener = () -> {
+            if (Collections.frequency(logCalls, "getRegistryTransport") == 2) {
+                topics.getRegistry().registerSchema("quotes-value", """
+                        {"type":"record","name":"T","fields":[{"name":"symbol","type":"string"},
+                         {"name":"ts","type":{"type":"long","logicalType":"timestamp-millis"}}]}""");
+            }
+        };
+        assertThat(queryRows("SELECT symbol FROM quotes WHERE ts > '1970-01-01'"))
+                .containsExactly("A");
     }
 }

@@ -218,4 +218,16 @@ class ReplayStatementsTest extends SessionFixture {
         return "SELECT SECOND(ts) FROM trades WHERE ts BETWEEN '2027-01-07 00:00:%02d' AND '2027-01-07 00:00:%02d'"
                 .formatted(first, last);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DECIMAL(20, 2)", "DOUBLE"})
+    void comparesNumbersOfDifferentTypesByValue(String type) throws InterruptedException {
+        execute("CREATE QUERY q AS " + COUNTS);
+        appendSeconds(0, 2, 50);
+        appendSeconds(1, 50);
+        String proposed = COUNTS.replace("COUNT(*)", "CAST(COUNT(*) AS %s)".formatted(type));
+        assertThat(queryRows("COMPARE QUERY q WITH (" + proposed + ") WHERE bullpen_time < '2027-01-07 00:00:40'"))
+                .isEmpty();
+        assertThat(notices).endsWith("results that are equal: 1");
+    }
 }

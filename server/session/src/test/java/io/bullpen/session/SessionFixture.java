@@ -3,10 +3,13 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SlotChanges;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -46,6 +49,7 @@ abstract class SessionFixture {
     final FakeClusterControl control = new FakeClusterControl();
     final List<String> notices = new ArrayList<>();
     final List<String> logCalls = new CopyOnWriteArrayList<>();
+    volatile Runnable logCallListener = () -> {};
     private final SqlSession session = new SqlEngine(
                     control, log, Namespace.DEFAULT, () -> Instant.ofEpochMilli(simulator.getEpochMillis()))
             .openSession("analyst", notices::add);
@@ -130,6 +134,20 @@ abstract class SessionFixture {
                         error -> assertThat(error.getState()).isEqualTo(expectedState));
     }
 
+    void failAndResumeAfterGap(String queryName) throws InterruptedException {
+        DataflowEntry dataflow = getDataflow(queryName);
+        control.applyChanges(List.of(
+                new DataflowChange.SetError("data was lost").forDataflow(dataflow.id()),
+                new DataflowChange.ProposeGeneration().forDataflow(dataflow.id())));
+        Generation generation = getDataflow(queryName).generation();
+        Generation.Recovery initial = generation.recovery();
+        var recovery = new Generation.Recovery(
+                generation.number(), initial.checkpoint(), initial.outputs(), Map.of(), Map.of(), initial.rowCounts());
+        control.applyChanges(List.of(new DataflowChange.ActivateGeneration(new SlotChanges(0, Map.of()), recovery)
+                .forDataflow(dataflow.id())));
+        execute("ALTER TABLE trades RESUME AFTER GAP");
+    }
+
     QueryEntry getQuery(String name) {
         return CatalogLookup.requireQuery(control.catalog, name);
     }
@@ -143,6 +161,7 @@ abstract class SessionFixture {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     logCalls.add(method.getName());
+                    logCallListener.run();
                     synchronized (simulator) {
                         Object result = method.invoke(target, arguments);
                         if (result instanceof CompletableFuture<?> future) {

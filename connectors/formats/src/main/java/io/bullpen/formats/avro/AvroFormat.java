@@ -43,7 +43,9 @@ public final class AvroFormat implements RecordFormat {
             }
             return createPositionalParser(
                     selection.listReaders(),
-                    type -> EpochUnit.ofAssumed(type, AvroSchemas.getUnitNanos(type))
+                    reader -> EpochUnit.ofAssumed(
+                                    reader.getColumn().type(),
+                                    AvroSchemas.getUnitNanos(reader.getColumn().type()))
                             .applyOption(table.timestampUnitNanos()));
         }
         Schema schema = AvroSchemas.parseSchema(List.of(declared));
@@ -84,18 +86,20 @@ public final class AvroFormat implements RecordFormat {
                 : AvroFieldTypes.describeSchema(AvroSchemas.parseSchema(List.of(declared)), List.of());
     }
 
-    private static RecordParser createPositionalParser(List<FieldReader> readers, Function<SqlType, EpochUnit> units) {
+    private static RecordParser createPositionalParser(
+            List<FieldReader> readers, Function<FieldReader, EpochUnit> units) {
         List<List<AvroStep>> fields = new ArrayList<>();
         for (FieldReader reader : readers) {
             SqlType type = reader.getColumn().type();
-            EpochUnit unit = reader.isLegacy() ? createImpliedUnit(type) : units.apply(type);
+            EpochUnit unit = reader.isLegacy() ? createImpliedUnit(reader) : units.apply(reader);
             List<AvroStep> value = List.of(new ScalarStep(AvroSchemas.createSchema(type, null), reader, unit));
             fields.add(reader.getColumn().nullable() ? PresenceStep.guardSteps(1, List.of(reader), value) : value);
         }
         return new StepSequence(StepSequence.joinFields(fields));
     }
 
-    private static EpochUnit createImpliedUnit(SqlType type) {
-        return EpochUnit.ofDeclared(type, AvroSchemas.getUnitNanos(type));
+    private static EpochUnit createImpliedUnit(FieldReader reader) {
+        return reader.createDeclaredUnit(
+                AvroSchemas.getUnitNanos(reader.getColumn().type()));
     }
 }

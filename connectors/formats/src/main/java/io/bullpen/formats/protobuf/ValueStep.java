@@ -28,7 +28,7 @@ public final class ValueStep extends DecodeStep {
         tag = MessageIndex.getTag(field);
         reader = selection.listReaders().getFirst();
         scalar = selection instanceof Selection.Value;
-        unit = EpochUnit.ofDeclared(reader.getColumn().type(), 1);
+        unit = reader.createDeclaredUnit(1);
     }
 
     @Override

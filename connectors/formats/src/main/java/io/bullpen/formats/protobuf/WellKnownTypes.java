@@ -63,7 +63,7 @@ final class WellKnownTypes {
                 MessageIndex.getTag(1, decimal ? WireFormat.WIRETYPE_LENGTH_DELIMITED : WireFormat.WIRETYPE_VARINT));
         int second = index.addTag(MessageIndex.getTag(2, WireFormat.WIRETYPE_VARINT));
         int third = index.addTag(MessageIndex.getTag(3, WireFormat.WIRETYPE_VARINT));
-        EpochUnit days = EpochUnit.ofDeclared(reader.getColumn().type(), EpochUnit.NANOS_PER_DAY);
+        EpochUnit days = reader.createDeclaredUnit(EpochUnit.NANOS_PER_DAY);
         return (source, range, row) -> {
             try {
                 index.scanMessage(source, range);

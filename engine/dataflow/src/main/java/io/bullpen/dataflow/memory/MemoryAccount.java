@@ -66,6 +66,7 @@ public final class MemoryAccount {
         private long reservedBytes;
         private long publishedBytes;
         private long peakBytes;
+        private long maxBytes = Long.MAX_VALUE;
 
         private Reservation() {}
 
@@ -75,7 +76,12 @@ public final class MemoryAccount {
         }
 
         public long getLimitBytes() {
-            return limitBytes;
+            return Math.min(limitBytes, maxBytes);
+        }
+
+        /** Makes {@link #checkHeap} fail above {@code byteCount}, for a graph that has no disk to which it could move pages. */
+        public void setMaxBytes(long byteCount) {
+            maxBytes = byteCount;
         }
 
         /** Returns the part of the limit that unreserved objects leave, at least a quarter. Steps and buffers shrink with it. */
@@ -99,6 +105,9 @@ public final class MemoryAccount {
 
         /** Throws a {@link MemoryExhaustedException} if the heap has run out, and this task has at least the mean reservation. */
         public void checkHeap() {
+            if (reservedBytes - peakBytes > maxBytes) {
+                throw new MemoryExhaustedException("state and output exceed %d bytes".formatted(maxBytes), List.of());
+            }
             if (publishedBytes * reservationCount.get() >= publishedTotalBytes.get() && heapReserve.pollExhaustion()) {
                 throw new MemoryExhaustedException("the worker's heap was exhausted; add workers or heap", List.of());
             }

@@ -33,7 +33,7 @@ public final class SchemaRecorder {
     private static final int RETRY_MILLIS = 2000;
 
     /** A schema counts as missing only if it still is after this time, because a replica of the registry can lag. */
-    private static final int CONFIRMATION_MILLIS = 1000;
+    public static final int CONFIRMATION_MILLIS = 1000;
 
     private final ClusterControl control;
     private final RegistryTransport transport;

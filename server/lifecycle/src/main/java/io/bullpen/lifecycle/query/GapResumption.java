@@ -13,6 +13,7 @@ import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Futures;
@@ -120,7 +121,7 @@ public final class GapResumption {
         long endNanos = CutTimes.roundUpToSecond(
                 starts.stream().mapToLong(StreamRestart.Start::lostNanos).reduce(findEarliestCutNanos(), Math::max));
         return Futures.collectAll(starts.stream()
-                        .map(start -> describeGap(start.table(), endNanos))
+                        .map(start -> describeGap(start.table(), endNanos, start.replacement() != null))
                         .toList())
                 .thenCompose(gaps -> context.recordAtCut(
                         new ClusterControl.Hold.Nothing(),
@@ -134,7 +135,7 @@ public final class GapResumption {
     }
 
     /** The failed writers are fenced, so the ends of their topics stay. The source is listed after its side outputs. */
-    private CompletableFuture<SourceGap> describeGap(String stream, long endNanos) {
+    private CompletableFuture<SourceGap> describeGap(String stream, long endNanos, boolean sourceReplaced) {
         List<String> sideTopics = OutputTopics.listSideOutputs(context.namespace(), stream);
         Stream<String> topics = Stream.concat(queries.stream().map(QueryEntry::topic), sideTopics.stream());
         return Futures.collectAll(topics.map(this::listEndOffsets).toList()).thenCompose(offsets -> {
@@ -146,15 +147,40 @@ public final class GapResumption {
             Map<String, List<Long>> sideOutputOffsets = new TreeMap<>();
             sideTopics.forEach(topic -> sideOutputOffsets.put(topic, remaining.next()));
             return listEndOffsets(context.catalog().getStream(stream).table().topic())
-                    .thenApply(sourceOffsets -> new SourceGap(
-                            stream,
-                            Objects.requireNonNull(failedDataflows.getFirst().error()),
-                            findCompleteNanos(),
-                            endNanos,
-                            resultOffsets,
-                            sideOutputOffsets,
-                            sourceOffsets));
+                    .thenCombine(
+                            listRemovedWriters(),
+                            (sourceOffsets, removedWriters) -> new SourceGap(
+                                    stream,
+                                    Objects.requireNonNull(
+                                            failedDataflows.getFirst().error()),
+                                    findCompleteNanos(),
+                                    endNanos,
+                                    resultOffsets,
+                                    sideOutputOffsets,
+                                    sourceOffsets,
+                                    sourceReplaced,
+                                    removedWriters));
         });
+    }
+
+    private CompletableFuture<List<SourceGap.RemovedWriter>> listRemovedWriters() {
+        List<CompletableFuture<Optional<SourceGap.RemovedWriter>>> lookups = new ArrayList<>();
+        for (QueryEntry current : queries) {
+            for (QueryEntry version :
+                    QueryLineage.of(context.catalog(), current).versions()) {
+                List<Column> columns = version.query().plan().columns();
+                if (hasFailed(version)
+                        && version.hasOutput()
+                        && !columns.equals(current.query().plan().columns())) {
+                    lookups.add(context.log()
+                            .describeTopic(version.topic())
+                            .thenApply(topic -> topic.map(description -> new SourceGap.RemovedWriter(
+                                    description.id(), version.query().id(), columns))));
+                }
+            }
+        }
+        return Futures.collectAll(lookups)
+                .thenApply(writers -> writers.stream().flatMap(Optional::stream).toList());
     }
 
     private long findCompleteNanos() {

@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.session.read.Replay;
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayDeque;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** One side of a comparison, which yields its selected results one event time after another. */
 final class ComparedQuery implements AutoCloseable {
     private static final int MAX_PEER_MEBIBYTES = 24;
-    private static final int VALUE_BYTES = 48;
 
     private final List<Column> columns;
     private final List<Integer> commonIndexes;
@@ -62,9 +62,7 @@ final class ComparedQuery implements AutoCloseable {
         long byteCount = 0;
         while (peekTimeNanos() == timeNanos) {
             rows.add(pendingRows.remove());
-            for (Object value : rows.getLast()) {
-                byteCount += VALUE_BYTES + (value instanceof String text ? text.length() : 0);
-            }
+            byteCount += MemoryCharge.estimateBytes(rows.getLast());
             if (byteCount > MAX_PEER_MEBIBYTES << 20) {
                 throw new QueryException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -56,6 +56,7 @@ public final class ResultDifferences implements ResultCursor<List<@Nullable Obje
             throws InterruptedException {
         this.notices = notices;
         LogicalPlan runningPlan = query.getLastWriter().query().plan();
+        replay.requireVersions(query, condition.selectResults(runningPlan));
         commonNames =
                 findCommonNames(ComparedQuery.listNames(runningPlan), ComparedQuery.listNames(proposedPlan), notices);
         running = new ComparedQuery(replay, query.getOrigin(), runningPlan, condition, commonNames);

@@ -76,6 +76,7 @@ public final class ResultLineage implements ResultCursor<List<@Nullable Object>>
         pendingPasses.push(this::reportResultCounts);
         for (QueryEntry version : query.listWriters().reversed()) {
             LogicalNode selected = condition.selectResults(version.query().plan());
+            replay.requireVersions(query, selected);
             var written = new FilterNode(
                     selected, new TimeRange(version.outputStartNanos(), version.endNanos() - 1).toPredicate());
             replay.includeLateRecords(written)

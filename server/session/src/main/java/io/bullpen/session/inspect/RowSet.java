@@ -25,6 +25,7 @@ import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.session.read.TimeRange;
+import io.bullpen.session.value.MemoryCharge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -38,10 +39,15 @@ import org.jspecify.annotations.Nullable;
 /** Some of the rows that enter a keyed operator, as disjoint inclusive intervals of positions for each key. */
 final class RowSet {
     private static final int MAX_INTERVAL_COUNT = 100_000;
+    private static final int MAX_KEY_MEBIBYTES = 24;
 
     private final LogicalNode consumer;
     private final int inputIndex;
     private final Map<List<@Nullable Object>, NavigableMap<Position, Position>> intervalsByKey = new HashMap<>();
+    /** The statement has reserved this memory in advance. */
+    private final MemoryCharge memory =
+            new MemoryCharge(MAX_KEY_MEBIBYTES, "the keys from which the results derive", _ -> {});
+
     private TimeRange times = TimeRange.EMPTY;
     private int intervalCount;
 
@@ -82,6 +88,7 @@ final class RowSet {
     void addInterval(List<@Nullable Object> key, Position first, Position last) {
         NavigableMap<Position, Position> intervals =
                 intervalsByKey.computeIfAbsent(RowValues.normalizeValues(key), _ -> new TreeMap<>());
+        memory.addBytes(intervals.isEmpty() ? MemoryCharge.estimateBytes(key) : 0);
         Position start = contains(key, first) ? Objects.requireNonNull(intervals.floorKey(first)) : first;
         Map<Position, Position> overlapped = intervals.subMap(start, true, last, true);
         Position end = overlapped.values().stream().reduce(last, Position::max);

@@ -14,17 +14,22 @@ import org.jspecify.annotations.Nullable;
 final class RowValues {
     private RowValues() {}
 
-    /** Returns values that are equal if those of SQL are, whatever the scale of a decimal or the sign of a zero. */
+    /** Returns values that are equal if those of SQL are, whatever the type of a number, its scale or the sign of a zero. */
     static List<@Nullable Object> normalizeValues(List<@Nullable Object> values) {
         List<@Nullable Object> normalized = new ArrayList<>(values.size());
         for (Object value : values) {
             if (value instanceof BigDecimal decimal) {
-                normalized.add(decimal.stripTrailingZeros());
+                normalized.add(normalizeNumber(decimal));
             } else {
-                normalized.add(value instanceof Double number ? (Object) (number + 0.0) : value);
+                normalized.add(value instanceof Double number ? normalizeNumber(BigDecimal.valueOf(number)) : value);
             }
         }
         return normalized;
+    }
+
+    private static Object normalizeNumber(BigDecimal number) {
+        long integer = number.longValue();
+        return number.compareTo(BigDecimal.valueOf(integer)) == 0 ? (Object) integer : number.stripTrailingZeros();
     }
 
     /** Formats the first values of {@code row} as a JSON object. */

@@ -22,7 +22,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
 
     private final TopicReader reader;
     private final ResultWriters writers;
-    private final ResultDecoder decoder;
+    private final Function<ByteSlice, List<@Nullable Object>> decoder;
     /** Null unless the rows are a subscription's. */
     private final @Nullable ResumePositions positions;
 
@@ -44,7 +46,10 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         StandingQuery query = writers.entry().query();
         this.reader = reader;
         this.writers = writers;
-        this.decoder = new ResultDecoder(listColumns(query), query.format());
+        Set<String> retypedColumns = query.format() == DataFormat.JSON ? writers.findRetypedColumns() : Set.of();
+        this.decoder = retypedColumns.isEmpty()
+                ? new ResultDecoder(listColumns(query), query.format())::decodeRow
+                : new ConvertingDecoder(listColumns(query), retypedColumns)::decodeRow;
         this.positions = positions;
     }
 
@@ -52,7 +57,7 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     public static CommittedRows openSnapshot(LogService log, ClusterControl control, QueryEntry entry)
             throws InterruptedException {
         Topic topic = Topic.describeTopic(log, entry.topic());
-        ResultWriters writers = new ResultWriters(control, entry);
+        ResultWriters writers = new ResultWriters(control, entry, topic.id());
         writers.requireCompatible(true);
         return new CommittedRows(new TopicReader(topic, topic.offsets()), writers, null);
     }
@@ -60,9 +65,9 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     /** Opens the unbounded sequence of rows after {@code position}. */
     public static CommittedRows openSubscription(
             LogService log, ClusterControl control, QueryEntry entry, String position) throws InterruptedException {
-        ResultWriters writers = new ResultWriters(control, entry);
-        int schemaVersion = writers.findIncompatibleId();
         Topic topic = Topic.describeTopic(log, entry.topic());
+        ResultWriters writers = new ResultWriters(control, entry, topic.id());
+        int schemaVersion = writers.findIncompatibleId();
         // A position of this schema version proves that the incompatible writers have finished, also while no task
         // reports.
         if (schemaVersion != 0 && !new ResumePositions(topic, schemaVersion).hasCurrentPrefix(position)) {
@@ -115,9 +120,11 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        while (rows.size() < BATCH_SIZE) {
+        long byteCount = 0;
+        while (rows.size() < BATCH_SIZE && byteCount < BATCH_BYTES) {
             RecordCursor record = reader.readRecord();
             if (record != null) {
+                byteCount += record.getValueLength();
                 rows.add(decodeRow(record));
             } else if (!rows.isEmpty() || reader.isFinished()) {
                 break;
@@ -157,7 +164,7 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     }
 
     private List<@Nullable Object> decodeRow(RecordCursor record) {
-        List<@Nullable Object> row = decoder.decodeRow(Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY));
+        List<@Nullable Object> row = decoder.apply(Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY));
         if (positions != null) {
             reader.skipToNextRecord();
             row.add(formatPosition());

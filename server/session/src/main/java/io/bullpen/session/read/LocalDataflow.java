@@ -3,9 +3,14 @@ package io.bullpen.session.read;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.output.OutputChunk;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -24,6 +29,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** One query, planned as for a cluster and run as a single task on the calling thread. */
 public final class LocalDataflow {
@@ -35,6 +41,7 @@ public final class LocalDataflow {
     /** The times of the changes to reference tables that no step has reached. */
     private final Queue<Long> changeTimes = new PriorityQueue<>();
 
+    private final PageStore pages = PageStore.createUnlimited();
     private TaskGraph graph;
 
     /** Creates a dataflow that joins the newest version of each reference table. */
@@ -55,7 +62,7 @@ public final class LocalDataflow {
         StandingQuery query = new StandingQuery(0, "preview", plan, startNanos, strategy, OUTPUT_FORMAT, 1);
         this.referenceVersions = referenceVersions;
         physicalPlan = Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE);
-        graph = OperatorGraph.create(physicalPlan, referenceVersions.apply(firstRowNanos), 0, 1);
+        graph = OperatorGraph.create(physicalPlan, referenceVersions.apply(firstRowNanos), 0, 1, pages);
     }
 
     /**
@@ -104,6 +111,27 @@ public final class LocalDataflow {
             chunks.addAll(output.takeChunks());
         }
         return chunks;
+    }
+
+    /**
+     * Returns the output of {@code steps}, which run this dataflow. A join multiplies the rows of a step, so they fail as soon as
+     * state, output and the caller's {@code inputBytes} exceed {@code maxMebibytes}.
+     */
+    List<OutputChunk> runWithinLimit(int maxMebibytes, long inputBytes, Supplier<List<OutputChunk>> steps) {
+        pages.getReservation().setMaxBytes((long) maxMebibytes << 20);
+        pages.getReservation().addBytes(inputBytes);
+        try {
+            return steps.get();
+        } catch (MemoryExhaustedException _) {
+            throw QueryPreview.createMemoryError(maxMebibytes);
+        } catch (OperatorException failure) {
+            throw failure.getCause() instanceof QueryException cause
+                            && cause.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                    ? QueryPreview.createMemoryError(maxMebibytes)
+                    : failure;
+        } finally {
+            pages.getReservation().addBytes(-inputBytes);
+        }
     }
 
     long getRetainedBytes() {

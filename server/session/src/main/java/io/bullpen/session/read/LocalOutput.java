@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds the output of a {@link LocalDataflow}, and decodes it when the client needs more rows. */
 final class LocalOutput {
+    /** The objects that {@link #sortByTime} creates for a row. */
+    private static final int SORT_ENTRY_BYTES = 56;
+
     private final ResultDecoder decoder;
     private final Consumer<ErrorRecord> errorListener;
     private final Queue<ByteReader> chunks = new ArrayDeque<>();
+    private long rowCount;
 
     /** {@code errorListener} receives the first error record of each chunk of errors. */
     LocalOutput(List<Column> columns, Consumer<ErrorRecord> errorListener) {
@@ -39,7 +43,17 @@ final class LocalOutput {
             errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));
         } else {
             chunks.add(records);
+            rowCount += chunk.rowCount();
         }
+    }
+
+    long countBytes() {
+        return chunks.stream().mapToLong(ByteReader::getRemaining).sum();
+    }
+
+    /** Returns the peak memory of {@link #sortByTime}. */
+    long estimateSortBytes() {
+        return 2 * countBytes() + rowCount * SORT_ENTRY_BYTES;
     }
 
     /** Orders the rows by their last column, which is a time. They stay encoded, and rows with equal times keep their order. */
@@ -55,7 +69,7 @@ final class LocalOutput {
         }
         if (!records.isEmpty()) {
             records.sort(Comparator.comparingLong(TimedRecord::timeNanos));
-            ByteWriter sorted = new ByteWriter();
+            ByteWriter sorted = new ByteWriter(Math.toIntExact(countBytes()) + 4 * Long.BYTES);
             records.forEach(record -> EncodedRecords.appendRecord(sorted, null, record.bytes()));
             chunks.add(new ByteReader(sorted.toSlice()));
         }
@@ -63,8 +77,12 @@ final class LocalOutput {
 
     List<List<@Nullable Object>> takeBatch() {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        while (!chunks.isEmpty() && rows.size() < ResultCursor.BATCH_SIZE) {
-            rows.add(decoder.decodeRow(readValue(chunks.element())));
+        long byteCount = 0;
+        while (!chunks.isEmpty() && rows.size() < ResultCursor.BATCH_SIZE && byteCount < ResultCursor.BATCH_BYTES) {
+            ByteSlice value = readValue(chunks.element());
+            rows.add(decoder.decodeRow(value));
+            byteCount += value.length();
+            rowCount--;
             if (chunks.element().getRemaining() == 0) {
                 chunks.remove();
             }

@@ -3,8 +3,6 @@ package io.bullpen.session.read;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
-import io.bullpen.data.QueryException;
-import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -21,12 +19,14 @@ import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +45,18 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
     private final LogicalPlan plan;
     private final LocalDataflow dataflow;
     private final LocalOutput output;
+    private final MemoryCharge memory;
     private List<List<@Nullable Object>> pendingRows = List.of();
     private long timeNanos;
 
     /** Creates a cursor that owns {@code input}, which replaces the input of {@code node}. */
     public OperatorRows(
-            LogicalNode node, List<Column> inputColumns, ResultCursor<List<@Nullable Object>> input, Catalog catalog) {
+            LogicalNode node,
+            List<Column> inputColumns,
+            ResultCursor<List<@Nullable Object>> input,
+            Catalog catalog,
+            LongConsumer reservation) {
+        this.memory = new MemoryCharge(QueryPreview.MAX_MEBIBYTES, "the groups", reservation);
         this.node = node;
         this.inputColumns = inputColumns;
         this.input = input;
@@ -91,14 +97,13 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
         vectors.add(Vector.of(
                 SqlType.BIGINT, LongStream.range(0, rows.size()).boxed().toList()));
         Step step = new Step(Position.atTime(timeNanos), Position.atTime(endNanos), false);
-        dataflow.runStep(step, List.of(new SingleBatch(vectors, rows.size()))).forEach(output::addChunk);
+        dataflow.runWithinLimit(
+                        QueryPreview.MAX_MEBIBYTES,
+                        0,
+                        () -> dataflow.runStep(step, List.of(new SingleBatch(vectors, rows.size()))))
+                .forEach(output::addChunk);
         timeNanos = endNanos;
-        if (dataflow.getRetainedBytes() > (long) QueryPreview.MAX_MEBIBYTES << 20) {
-            throw new QueryException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the groups need more than %d MiB; add a filter, or group by fewer columns"
-                            .formatted(QueryPreview.MAX_MEBIBYTES));
-        }
+        memory.setBytes(dataflow.getRetainedBytes() + output.countBytes());
     }
 
     /** A window without rows has no result, but an aggregation without GROUP BY has one. */

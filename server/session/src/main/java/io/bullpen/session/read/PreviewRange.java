@@ -104,7 +104,8 @@ final class PreviewRange {
     }
 
     PreviewSource openSource(long startNanos) {
-        return new PreviewSource(input, ranges, startPoints, TimeRange.startingAt(startNanos), true);
+        return new PreviewSource(
+                input, ranges, startPoints, TimeRange.startingAt(startNanos), /* requiresAllRecords= */ false);
     }
 
     long countRecords() {
@@ -162,8 +163,8 @@ final class PreviewRange {
             ranges.set(partition, new OffsetRange(start, retained.end()));
             probes.set(partition, new OffsetRange(start, Math.min(start + PROBE_RECORDS, retained.end())));
         }
-        try (PreviewSource source =
-                new PreviewSource(input, probes, List.of(), TimeRange.startingAt(Long.MAX_VALUE), true)) {
+        try (PreviewSource source = new PreviewSource(
+                input, probes, List.of(), TimeRange.startingAt(Long.MAX_VALUE), /* requiresAllRecords= */ false)) {
             while (!source.isFinished()) {
                 source.fetchRows();
             }

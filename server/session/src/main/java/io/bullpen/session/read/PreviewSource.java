@@ -1,6 +1,7 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -34,24 +35,25 @@ final class PreviewSource implements AutoCloseable {
     private final SequenceLayout sequences;
     private final List<OffsetRange> ranges;
     private final TimeRange times;
-    private final boolean endsAtOpenTransactions;
+    private final boolean requiresAllRecords;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
     private int emptyFetchCount;
+    private boolean hasAwaitedRegistry;
 
     /**
      * Creates a source of the rows in {@code times}. If those have an end, it reads until the watermark has passed it.
      *
      * @param startPoints the watermarks that are known at the start of the {@code ranges}
-     * @param endsAtOpenTransactions true to end a partition at an open transaction, and false to fail there
+     * @param requiresAllRecords true to fail at an open transaction or a compacted record, and false to read what is visible
      */
     PreviewSource(
             PreviewInput input,
             List<OffsetRange> ranges,
             List<SourcePoint> startPoints,
             TimeRange times,
-            boolean endsAtOpenTransactions) {
-        this.endsAtOpenTransactions = endsAtOpenTransactions;
+            boolean requiresAllRecords) {
+        this.requiresAllRecords = requiresAllRecords;
         this.ranges = ranges;
         this.times = times;
         classifier = new RecordClassifier(
@@ -65,6 +67,9 @@ final class PreviewSource implements AutoCloseable {
         maxTimes = new long[ranges.size()];
         Arrays.fill(maxTimes, Long.MIN_VALUE);
         reader = new TopicReader(input.topic(), ranges);
+        if (requiresAllRecords) {
+            reader.requireAllRecords();
+        }
         skipFinalPartitions();
     }
 
@@ -170,7 +175,7 @@ final class PreviewSource implements AutoCloseable {
     }
 
     private void endBlockedPartition(int partition) {
-        if (!endsAtOpenTransactions) {
+        if (requiresAllRecords) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "the result is not final: an open transaction hides the records of \"%s\" from offset %d of partition %d; try again after it ends"
@@ -194,16 +199,26 @@ final class PreviewSource implements AutoCloseable {
         RecordClassifier.Kind kind =
                 classifier.classifyRecord(partition, record, stagedChunk.beginStaging(stagedChunk), 0);
         if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
-            RegistryClient registry = new RegistryClient(
-                    input.topic().log().getRegistryTransport(),
-                    input.table(),
-                    input.table().format());
-            SchemaHistory found = Topic.awaitResponse(
-                    registry.resolveSchemas(List.of(RecordClassifier.readSchemaId(record)), partition, Long.MAX_VALUE));
+            SchemaHistory found = lookUpSchema(partition, record);
+            // All records precede the statement, so one delay covers the lag of a registry's replica for all of them.
+            if (!found.missingSchemas().isEmpty() && !hasAwaitedRegistry) {
+                Thread.sleep(SchemaRecorder.CONFIRMATION_MILLIS);
+                hasAwaitedRegistry = true;
+                found = lookUpSchema(partition, record);
+            }
             classifier.setHistory(classifier.getHistory().plus(found));
             return classifyRecord(partition, record);
         }
         return kind;
+    }
+
+    private SchemaHistory lookUpSchema(int partition, RecordCursor record) throws InterruptedException {
+        RegistryClient registry = new RegistryClient(
+                input.topic().log().getRegistryTransport(),
+                input.table(),
+                input.table().format());
+        return Topic.awaitResponse(
+                registry.resolveSchemas(List.of(RecordClassifier.readSchemaId(record)), partition, Long.MAX_VALUE));
     }
 
     private void addRows(int partition, RecordCursor record) {

@@ -98,8 +98,13 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
                     rows.stream().mapToLong(PendingRows::getMinTimeNanos).min().orElseThrow(),
                     slowest.map(PreviewSource::computeWatermark).orElse(Long.MAX_VALUE));
             if (step.isPresent()) {
-                dataflow.runPendingRows(step.get(), rows).forEach(output::addChunk);
+                dataflow.runWithinLimit(
+                                maxMebibytes, countPendingBytes(), () -> dataflow.runPendingRows(step.get(), rows))
+                        .forEach(output::addChunk);
                 if (sortsByTime) {
+                    checkMemory(
+                            dataflow.getRetainedBytes() + countPendingBytes() + output.estimateSortBytes(),
+                            maxMebibytes);
                     output.sortByTime();
                 }
             } else if (slowest.isEmpty()) {
@@ -129,21 +134,26 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        checkMemory(
-                dataflow.getRetainedBytes()
-                        + sources.stream()
-                                .mapToLong(source -> source.getRows().getByteCount())
-                                .sum(),
-                maxMebibytes);
+        checkMemory(dataflow.getRetainedBytes() + countPendingBytes(), maxMebibytes);
+    }
+
+    private long countPendingBytes() {
+        return sources.stream()
+                .mapToLong(source -> source.getRows().getByteCount())
+                .sum();
     }
 
     static void checkMemory(long byteCount, int maxMebibytes) {
         if (byteCount > (long) maxMebibytes << 20) {
-            throw new QueryException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the statement needs more than %d MiB; add a filter, shorten its frames, or use CREATE QUERY"
-                            .formatted(maxMebibytes));
+            throw createMemoryError(maxMebibytes);
         }
+    }
+
+    static QueryException createMemoryError(int maxMebibytes) {
+        return new QueryException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the statement needs more than %d MiB; add a filter, shorten its frames or joins, or use CREATE QUERY"
+                        .formatted(maxMebibytes));
     }
 
     private static String describeRanges(LogicalPlan plan, List<PreviewRange> ranges, long startNanos) {

@@ -3,6 +3,7 @@ package io.bullpen.session.read;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -42,6 +43,17 @@ final class RangeSeek {
      * @param knownPoints points before which the caller needs no row
      */
     List<SourcePoint> findPoints(List<SourcePoint> knownPoints, ClusterStatus status) throws InterruptedException {
+        for (SourceGap gap : input.catalog().listGaps(input.table().name()).reversed()) {
+            if (gap.sourceReplaced() && startNanos < gap.endNanos()) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the result depends on \"%s\" from %s, but its topic was replaced or truncated, and is known to be complete from %s"
+                                .formatted(
+                                        input.table().name(),
+                                        ValueText.formatStart(startNanos),
+                                        ValueText.formatTimestamp(gap.endNanos())));
+            }
+        }
         List<ReplayMark> marks = listMarks(status);
         List<SourcePoint> points = selectLastPoints(knownPoints, marks);
         for (SourcePoint point : points) {

@@ -3,10 +3,14 @@ package io.bullpen.session.read;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.QuotaBackoff;
@@ -19,6 +23,7 @@ import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.value.ResultCursor;
+import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -80,6 +85,22 @@ public final class Replay {
                 : Optional.of(replay);
     }
 
+    /** Fails if {@code selected} may have results from before a gap of {@code query}, whose versions have left the catalog. */
+    public void requireVersions(QueryLineage query, LogicalNode selected) {
+        long firstNanos = TimeAnalysis.boundOutputTimes(selected).firstNanos();
+        for (SourceGap gap : control.getCatalog().gaps()) {
+            if (firstNanos < gap.endNanos()
+                    && query.versions().stream()
+                            .anyMatch(version -> gap.resultOffsets()
+                                    .containsKey(version.query().id()))) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the query was resumed after a gap, so its results before %s cannot be computed again; select later ones"
+                                .formatted(ValueText.formatTimestamp(gap.endNanos())));
+            }
+        }
+    }
+
     /** Returns true if this replay accepts a record although it was late. */
     public boolean isLate(String stream, int partition, long offset) {
         return getLateRecords(stream).contains(Position.toSequence(partition, offset));
@@ -103,7 +124,8 @@ public final class Replay {
 
     /** Returns true if the rows of {@code node} from {@code timeNanos} on need fewer source records than all of its rows. */
     boolean skipsRecords(LogicalNode node, long timeNanos, @Nullable QueryEntry origin) throws InterruptedException {
-        if (timeNanos <= TimeAnalysis.boundOutputTimes(node).firstNanos()) {
+        if (timeNanos <= TimeAnalysis.boundOutputTimes(node).firstNanos()
+                || (origin != null && timeNanos <= origin.query().startNanos())) {
             return false;
         }
         for (String name : TimeAnalysis.boundSourceTimes(node).keySet()) {
@@ -187,7 +209,7 @@ public final class Replay {
                         point.offset(),
                         input.topic().offsets().get(point.partition()).end()))
                 .toList();
-        return new PreviewSource(input, ranges, points, times, false);
+        return new PreviewSource(input, ranges, points, times, /* requiresAllRecords= */ true);
     }
 
     private NavigableSet<Long> getLateRecords(String stream) {

@@ -8,12 +8,18 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.table.DataFormat;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The definitions that write the result topic of {@code entry}: those that it replaced, itself and its replacements. */
-record ResultWriters(ClusterControl control, QueryEntry entry) {
+record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
     /** Returns true if the query is dropped and its last rows are committed. */
     boolean areFinished() {
         return listWriters().allMatch(this::isFinished);
@@ -25,17 +31,28 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
                 || listWriters().noneMatch(QueryEntry::isCurrent);
     }
 
+    /** Returns the names of the columns of {@code entry} that an earlier definition writes with another type. */
+    Set<String> findRetypedColumns() {
+        List<Column> columns = entry.query().plan().columns();
+        return collectColumnsById().headMap(entry.query().id()).values().stream()
+                .flatMap(List::stream)
+                .filter(written -> columns.stream()
+                        .anyMatch(column -> column.name().equals(written.name())
+                                && !column.type().equals(written.type())))
+                .map(Column::name)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
     /** Returns the ID of the last definition whose records the columns of {@code entry} would misread, or 0. */
     int findIncompatibleId() {
-        return listIncompatibleWriters()
-                .mapToInt(writer -> writer.query().id())
-                .max()
-                .orElse(0);
+        return listIncompatibleIds().max().orElse(0);
     }
 
     /** Throws if an incompatible definition can still write or, with {@code includesHistory}, ever could. */
     void requireCompatible(boolean includesHistory) {
-        if (listIncompatibleWriters().anyMatch(writer -> includesHistory || !isFinished(writer))) {
+        if (listIncompatibleIds()
+                .anyMatch(id -> includesHistory
+                        || listWriters().anyMatch(writer -> writer.query().id() == id && !isFinished(writer)))) {
             throw createReplacementError();
         }
     }
@@ -53,9 +70,9 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
         if (findIncompatibleId() > entry.query().id()) {
             throw createReplacementError();
         }
-        // A definition that has written rows leaves the catalog only when its query is dropped.
+        // A definition that has written rows is forgotten only when its query is dropped.
         Catalog latest = control.getCatalog();
-        if (!latest.queries().containsKey(entry.query().id())
+        if (listWriters().findAny().isEmpty()
                 && IntStream.range(nextId, catalog.nextId())
                         .anyMatch(id -> !latest.queries().containsKey(id)
                                 && !latest.dataflows().containsKey(id))) {
@@ -74,19 +91,36 @@ record ResultWriters(ClusterControl control, QueryEntry entry) {
                         .formatted(entry.query().name()));
     }
 
-    private Stream<QueryEntry> listIncompatibleWriters() {
-        return listWriters().filter(writer -> !isCompatible(writer));
+    private IntStream listIncompatibleIds() {
+        return collectColumnsById().entrySet().stream()
+                .filter(writer -> !isCompatible(writer.getKey(), writer.getValue()))
+                .mapToInt(Map.Entry::getKey);
+    }
+
+    private SortedMap<Integer, List<Column>> collectColumnsById() {
+        SortedMap<Integer, List<Column>> columnsById = new TreeMap<>();
+        listWriters()
+                .forEach(writer -> columnsById.put(
+                        writer.query().id(), writer.query().plan().columns()));
+        control.getCatalog().gaps().stream()
+                .flatMap(gap -> gap.removedWriters().stream())
+                .filter(writer -> writer.topicId().equals(topicId))
+                .forEach(writer -> columnsById.put(writer.queryId(), writer.columns()));
+        return columnsById;
     }
 
     /**
      * An Avro record does not identify its schema. Earlier JSON rows are converted to the current columns by name, but
      * the outdated columns of an open subscription would round or omit the values of later rows.
      */
-    private boolean isCompatible(QueryEntry writer) {
-        List<Column> writtenColumns = CommittedRows.listColumns(writer.query());
-        List<Column> readColumns = CommittedRows.listColumns(entry.query());
-        return writer.query().format() == DataFormat.JSON
-                ? writer.query().id() < entry.query().id() || writtenColumns.containsAll(readColumns)
+    private boolean isCompatible(int writerId, List<Column> writtenColumns) {
+        List<Column> readColumns = entry.query().plan().columns();
+        return entry.query().format() == DataFormat.JSON
+                ? writerId < entry.query().id()
+                        || readColumns.stream()
+                                .allMatch(read -> writtenColumns.stream()
+                                        .anyMatch(written -> written.name().equals(read.name())
+                                                && written.type().equals(read.type())))
                 : writtenColumns.equals(readColumns);
     }
 

@@ -5,6 +5,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -27,6 +28,8 @@ final class TopicReader implements AutoCloseable {
     /** True if the cursor of the first response is at a record that {@link #readRecord} has not returned. */
     private boolean hasUnreadRecord;
 
+    private boolean requiresAllRecords;
+
     private record Response(int partition, FetchedRecords fetched) {}
 
     TopicReader(Topic topic, List<OffsetRange> ranges) {
@@ -34,6 +37,11 @@ final class TopicReader implements AutoCloseable {
         this.topic = topic;
         this.offsets = ranges.stream().mapToLong(OffsetRange::start).toArray();
         this.endOffsets = ranges.stream().mapToLong(OffsetRange::end).toArray();
+    }
+
+    /** Makes a fetch fail if compaction has removed one of its records. */
+    void requireAllRecords() {
+        requiresAllRecords = true;
     }
 
     boolean isFinished(int partition) {
@@ -52,7 +60,10 @@ final class TopicReader implements AutoCloseable {
                         new LogPartition(topic.name(), partition),
                         topic.id(),
                         offsets[partition],
-                        FETCH_BYTES / offsets.length))
+                        FETCH_BYTES / offsets.length,
+                        ReadPosition.UNKNOWN_EPOCH,
+                        requiresAllRecords,
+                        /* includesUncommitted= */ false))
                 .toList();
         List<FetchedRecords> results = Topic.awaitResponse(reader.fetch(requests, FETCH_WAIT_MILLIS));
         for (int index = 0; index < requests.size(); index++) {

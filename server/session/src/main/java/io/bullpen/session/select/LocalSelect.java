@@ -17,6 +17,7 @@ import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.RowEvaluator;
 import io.bullpen.sql.BoundedQuery;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code SELECT} over stored rows, which the coordinator runs itself. An evaluation error fails the statement. */
@@ -47,24 +48,26 @@ public final class LocalSelect {
                 .rows());
     }
 
-    /** Returns the result for the {@code rows} of the scanned table. */
-    public ResultCursor<List<@Nullable Object>> transformRows(ResultCursor<List<@Nullable Object>> rows) {
+    /** Returns the result for the {@code rows} of the scanned table. {@code reservation} receives each change of the retained bytes. */
+    public ResultCursor<List<@Nullable Object>> transformRows(
+            ResultCursor<List<@Nullable Object>> rows, LongConsumer reservation) {
         Rows output = new Rows(query.plan().findStream().columns(), rows);
         for (LogicalNode node : query.plan().listNodes()) {
-            output = applyNode(node, output);
+            output = applyNode(node, output, reservation);
         }
-        return new OrderedRows(query, output.cursor());
+        return new OrderedRows(query, output.cursor(), reservation);
     }
 
-    private Rows applyNode(LogicalNode node, Rows input) {
+    private Rows applyNode(LogicalNode node, Rows input, LongConsumer reservation) {
         return switch (node) {
             case ScanNode _ -> input;
             case FilterNode filter ->
                 new Rows(input.columns(), filterRows(input.cursor(), input.columns(), filter.predicate()));
             case ProjectNode project -> projectRows(input, project.columns());
-            case WindowTopNNode topN -> new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor()));
+            case WindowTopNNode topN ->
+                new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor(), reservation));
             default -> {
-                OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog);
+                OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog, reservation);
                 yield new Rows(output.getColumns(), output);
             }
         };

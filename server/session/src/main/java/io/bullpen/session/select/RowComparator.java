@@ -1,6 +1,7 @@
 package io.bullpen.session.select;
 
 import io.bullpen.plan.expression.SortKey;
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.RowEvaluator;
 import java.math.BigDecimal;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** The order of boxed rows by the terms of an {@code ORDER BY}. */
 record RowComparator(List<SortKey> keys) implements Comparator<RowComparator.KeyedRow> {
     /** A row with the values of the terms. */
-    record KeyedRow(List<@Nullable Object> key, List<@Nullable Object> values) {}
+    record KeyedRow(List<@Nullable Object> key, List<@Nullable Object> values) {
+        long estimateBytes() {
+            return MemoryCharge.estimateBytes(key) + MemoryCharge.estimateBytes(values);
+        }
+    }
 
     List<KeyedRow> computeKeys(ResultTable batch) {
         List<List<@Nullable Object>> values = RowEvaluator.evaluateRows(

@@ -1,7 +1,9 @@
 package io.bullpen.session.value;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 
 /** A possibly unbounded sequence that the client pulls, so that a slow client applies backpressure to its source. */
@@ -10,9 +12,21 @@ public interface ResultCursor<T> extends AutoCloseable {
     /** The most rows that a cursor over a topic decodes at once. */
     int BATCH_SIZE = 1024;
 
+    /** The encoded bytes after which such a cursor ends a batch. */
+    int BATCH_BYTES = 1 << 20;
+
     static <T> ResultCursor<T> of(List<T> elements) {
         Iterator<List<T>> batches = List.of(elements).iterator();
         return () -> batches.hasNext() ? batches.next() : List.of();
+    }
+
+    /** Removes the next batch from {@code elements}. */
+    static <T> List<T> takeBatch(Queue<T> elements) {
+        List<T> batch = new ArrayList<>();
+        while (!elements.isEmpty() && batch.size() < BATCH_SIZE) {
+            batch.add(elements.remove());
+        }
+        return batch;
     }
 
     /** Blocks until at least one element is available, or returns an empty list at the end of the sequence. */

@@ -1,0 +1,47 @@
+package io.bullpen.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.data.QueryException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement that reads fails once its rows exceed a number of bytes, however few they are. */
+class ReadMemoryTest extends SessionFixture {
+    @BeforeEach
+    void createTable() throws InterruptedException {
+        execute(CREATE_TRADES);
+    }
+
+    /** The join has 360,000 rows of 1 kB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "WHERE a.ts > '2027-01-01'"})
+    void limitsTheOutputOfOneStep(String condition) {
+        for (int index = 0; index < 600; index++) {
+            appendValue("trades", 0, "{\"symbol\":\"%s\",\"ts\":\"2027-01-07\"}".formatted("A".repeat(1000)));
+        }
+        assertThatThrownBy(() ->
+                        queryRows("SELECT a.symbol FROM trades a JOIN trades b ON a.symbol = b.symbol AND a.ts = b.ts "
+                                + condition + " LIMIT 10"))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining("more than 96 MiB");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM q ORDER BY id", "SELECT DISTINCT ON (id) * FROM q"})
+    void limitsTheBytesOfRetainedRows(String select) throws InterruptedException {
+        appendResults(1100, "A".repeat(100_000));
+        execute("DECLARE c CURSOR FOR " + select);
+        assertThatThrownBy(() -> queryRows("FETCH c", "id")).hasMessageContaining("more than 96 MiB");
+        assertThat(queryRows("SELECT * FROM q ORDER BY id DESC LIMIT 2", "id")).containsExactly("1099", "1098");
+    }
+
+    private void appendResults(int rowCount, String symbol) throws InterruptedException {
+        execute("CREATE QUERY q WITH ('partitions' = 1) AS SELECT 1 AS id, symbol FROM trades");
+        for (int id = 0; id < rowCount; id++) {
+            appendValue("bullpen.results.q", 0, "{\"id\":%d,\"symbol\":\"%s\"}".formatted(id, symbol));
+        }
+    }
+}
