@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TestCommandTest {
     private static final String SQL = """
@@ -91,6 +93,27 @@ class TestCommandTest {
         runTest(trades, symbols, "--expected", totals).assertSuccess();
         runTest(trades).assertFailure("add --input quotes=FILE");
         runTest(trades, trades).assertFailure("at most once");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NULLIF(size, 2) AS a",
+                "NULLIF(size, 2) AS a, NULLIF(price, 10.50) AS b",
+                "'' AS a, NULLIF(size, 2) AS b",
+                "'a' AS a, 'b' AS b"
+            })
+    void expectsSavedRowsThatResemblePaddingOrTheHeader(String columns) throws IOException {
+        String trades = "--input=trades=" + writeFile("trades.csv", TRADES);
+        String rows = "sparse=" + directory.resolve("sparse.csv");
+        String query = "CREATE QUERY sparse AS SELECT %s FROM trades".formatted(columns);
+        String complete = writeFile("complete.sql", query).toString();
+        String filtered = writeFile("filtered.sql", query + " WHERE size <> 2").toString();
+
+        runTest(complete, trades, "--save", rows).assertSuccess();
+
+        runTest(complete, trades, "--expected", rows).assertSuccess();
+        assertThat(runTest(filtered, trades, "--expected", rows).output()).containsOnlyOnce("missing:");
     }
 
     private CommandResult compareTotals(String trades, String expectedTotals) throws IOException {

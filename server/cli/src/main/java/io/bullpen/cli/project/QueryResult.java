@@ -51,6 +51,7 @@ record QueryResult(String query, ResultTable table, PrintWriter output) {
                     throw new CommandException("%s has the field \"%s\", which is no column of query \"%s\""
                             .formatted(file.name(), field, query));
                 },
+                /* keepsAllRows= */ true,
                 row -> differences.merge(formatCsv(row), 1, Integer::sum));
         table.rows().forEach(row -> differences.merge(formatCsv(row), -1, Integer::sum));
         List<String> lines = new ArrayList<>();

@@ -86,13 +86,18 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
 
     /** Returns the text of each column. */
     List<@Nullable String> selectFields(List<@Nullable String> fields) {
-        checkFieldCount(fields);
         if (columns.size() > 1
                 && columns.stream().allMatch(column -> fields.stream().anyMatch(column.name()::equalsIgnoreCase))) {
             throw new QueryException(
                     SqlState.BAD_COPY_FILE_FORMAT,
                     "the line holds the column names; keep them only as the first line, and use the option HEADER");
         }
+        return selectAnyFields(fields);
+    }
+
+    /** Is {@link #selectFields} for a record whose values may equal the column names. */
+    List<@Nullable String> selectAnyFields(List<@Nullable String> fields) {
+        checkFieldCount(fields);
         List<@Nullable String> selected = new ArrayList<>();
         fieldIndexes.forEach(index -> selected.add(index < 0 ? null : fields.get(index)));
         return selected;

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,19 @@ record CopyParser(CopyOptions options, List<Column> columns, String subject) {
 
     /** Passes the fields and the line number of each record that is not padding to {@code visitor}. */
     void parseRecords(byte[] data, ObjLongConsumer<List<@Nullable String>> visitor) {
+        parseRecords(data, _ -> false, visitor);
+    }
+
+    /** Also passes the records that look like padding and satisfy {@code isRow}. */
+    void parseRecords(
+            byte[] data, Predicate<List<@Nullable String>> isRow, ObjLongConsumer<List<@Nullable String>> visitor) {
         String text = decodeText(data);
         long lineNumber = 1;
         try {
             CopyRecords records =
                     options.csv() ? new CsvRecords(text, chooseFormat(text), columns) : new TextRecords(text, options);
             for (List<@Nullable String> fields = records.readRecord(); fields != null; fields = records.readRecord()) {
-                if (!isPadding(fields)) {
+                if (!isPadding(fields) || isRow.test(fields)) {
                     visitor.accept(fields, lineNumber);
                 }
                 lineNumber = records.getLineNumber();

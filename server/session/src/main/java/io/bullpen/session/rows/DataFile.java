@@ -41,16 +41,27 @@ public record DataFile(String name, String text) {
     public RowEdit readReferenceRows(ReferenceTable table, Consumer<String> unknownFields) {
         RowEditBuilder edit = new RowEditBuilder(new TableVersion(table, new ReferenceRows(Map.of())));
         TotalsDetector totals = new TotalsDetector();
-        readRows(table.columns(), unknownFields, row -> {
-            totals.checkRow(row);
-            edit.insertRow(table.columns(), row);
-        });
+        readRows(
+                table.columns(),
+                unknownFields,
+                /* keepsAllRows= */ false,
+                row -> {
+                    totals.checkRow(row);
+                    edit.insertRow(table.columns(), row);
+                });
         return edit.build();
     }
 
-    /** Passes the boxed values of each row to {@code visitor}. A column that the file omits is NULL. */
+    /**
+     * Passes the boxed values of each row to {@code visitor}. A column that the file omits is NULL.
+     *
+     * @param keepsAllRows true if a CSV record with the header's field count is a row even if it is empty or repeats the header
+     */
     public void readRows(
-            List<Column> columns, Consumer<String> unknownFields, Consumer<List<@Nullable Object>> visitor) {
+            List<Column> columns,
+            Consumer<String> unknownFields,
+            boolean keepsAllRows,
+            Consumer<List<@Nullable Object>> visitor) {
         if (isJson()) {
             readLines((line, _) -> {
                 Map<String, @Nullable String> fields = parseObject(line);
@@ -58,7 +69,11 @@ public record DataFile(String name, String text) {
                         .parseRecord(new ArrayList<>(fields.values())));
             });
         } else {
-            readCsv(columns, unknownFields, (fields, _) -> visitor.accept(CopyLayout.parseFields(fields, columns)));
+            readCsv(
+                    columns,
+                    unknownFields,
+                    keepsAllRows,
+                    (fields, _) -> visitor.accept(CopyLayout.parseFields(fields, columns)));
         }
     }
 
@@ -70,6 +85,7 @@ public record DataFile(String name, String text) {
             readCsv(
                     columns,
                     _ -> {},
+                    /* keepsAllRows= */ false,
                     (fields, lineNumber) -> visitor.accept(formatObject(fields, columns), lineNumber));
         }
     }
@@ -89,7 +105,10 @@ public record DataFile(String name, String text) {
     }
 
     private void readCsv(
-            List<Column> columns, Consumer<String> unknownFields, ObjLongConsumer<List<@Nullable String>> visitor) {
+            List<Column> columns,
+            Consumer<String> unknownFields,
+            boolean keepsAllRows,
+            ObjLongConsumer<List<@Nullable String>> visitor) {
         var records = new ObjLongConsumer<List<@Nullable String>>() {
             private @Nullable CopyLayout layout;
 
@@ -98,11 +117,17 @@ public record DataFile(String name, String text) {
                 if (layout == null) {
                     layout = readHeader(columns, fields, unknownFields);
                 } else {
-                    visitor.accept(layout.selectFields(fields), lineNumber);
+                    visitor.accept(
+                            keepsAllRows ? layout.selectAnyFields(fields) : layout.selectFields(fields), lineNumber);
                 }
             }
+
+            boolean isRow(List<@Nullable String> fields) {
+                return keepsAllRows && layout != null && fields.size() >= layout.fieldCount();
+            }
         };
-        new CopyParser(CSV_OPTIONS, columns, name).parseRecords(text.getBytes(StandardCharsets.UTF_8), records);
+        new CopyParser(CSV_OPTIONS, columns, name)
+                .parseRecords(text.getBytes(StandardCharsets.UTF_8), records::isRow, records);
     }
 
     /** A header that both lacks a column and has an unknown field is probably misspelled, or a title, or data. */
