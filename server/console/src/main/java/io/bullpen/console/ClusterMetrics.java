@@ -2,8 +2,10 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -21,12 +23,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +38,12 @@ import java.util.stream.Stream;
 final class ClusterMetrics {
     private static final String PREFIX = "bullpen_";
     private static final int OFFSETS_TIMEOUT_SECONDS = 5;
+
+    /** The counters that are exported for each table of a task, because a larger table would dilute the shares of another. */
+    private static final Map<TaskMetric, ToLongFunction<RecordCounts>> RECORD_COUNTS = Map.of(
+            TaskMetric.ACCEPTED_RECORDS, RecordCounts::accepted,
+            TaskMetric.LATE_RECORDS, RecordCounts::late,
+            TaskMetric.REJECTED_RECORDS, RecordCounts::rejected);
 
     private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
@@ -126,7 +136,10 @@ final class ClusterMetrics {
             DataflowProgress progress = DataflowProgress.of(dataflow, status);
             addProgress(labels, progress);
             addQueries(labels, progress);
-            progress.tasks().forEach(task -> addTask(labels, task));
+            for (TaskStatus task : progress.tasks()) {
+                addTask(labels, task);
+                dataflow.listInputs().forEach(input -> addRecordCounts(dataflow, input, task));
+            }
         }
         storedOffsets.forEach((table, offsets) -> catalog.listDataflows(table)
                 .forEach(dataflow -> addOffsets(
@@ -203,9 +216,29 @@ final class ClusterMetrics {
         }
     }
 
+    /** A recovery returns a partition's totals to their checkpoint, but Prometheus takes any decrease for a reset to 0. */
+    private void addRecordCounts(DataflowEntry dataflow, DataflowInput input, TaskStatus task) {
+        List<SourcePoint> starts = input.selectPoints(
+                dataflow.proposeGeneration().recovery().checkpoint().replayPoints());
+        RecordCounts counts = task.partitions().stream()
+                .filter(partition -> partition.table().equals(input.table()))
+                .map(partition -> partition
+                        .outcomes()
+                        .total()
+                        .minus(SourcePoint.selectPoint(starts, partition.partition())
+                                .counts()))
+                .reduce(RecordCounts.ZERO, RecordCounts::plus);
+        Labels labels = createLabels(dataflow, input.table()).add("task", Integer.toString(task.taskIndex()));
+        RECORD_COUNTS.forEach((metric, count) -> addCounter(
+                "task_" + StatusViews.formatConstant(metric),
+                "The table's part of the column %s of SHOW TASKS.".formatted(StatusViews.formatConstant(metric)),
+                labels,
+                Math.max(0, count.applyAsLong(counts))));
+    }
+
     private void addTask(Labels labels, TaskStatus task) {
         Labels taskLabels = labels.add("task", Integer.toString(task.taskIndex()));
-        for (TaskMetric metric : TaskMetric.values()) {
+        for (TaskMetric metric : EnumSet.complementOf(EnumSet.copyOf(RECORD_COUNTS.keySet()))) {
             String column = StatusViews.formatConstant(metric);
             String name = "task_" + column.replace("_millis", "_seconds");
             String help = "The column %s of SHOW TASKS.".formatted(column);

@@ -2,13 +2,26 @@ package io.bullpen.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.protocol.QueryDiagnostics;
+import io.bullpen.dataflow.protocol.RecentOutcomes;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
@@ -20,6 +33,9 @@ import io.bullpen.session.SqlEngine;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
 import io.bullpen.sql.InferredParameter;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +52,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +167,38 @@ class ConsoleServerTest {
         assertThat(sendRequest(createRequest("/metrics")).body())
                 .contains("bullpen_leader 0.0")
                 .doesNotContain("bullpen_workers");
+    }
+
+    @Test
+    void exportsTheRecordCountsOfEachJoinedTableSinceTheRecovery() throws Exception {
+        var start = new SourcePoint(new DataflowInput(1, "trades").toPartitionId(0), 9, 0, new RecordCounts(3, 3, 3));
+        var dataflow = new DataflowEntry(1, new QueryGroup(List.of("quotes", "trades"), 0), 0, List.of(start), true);
+        List<CatalogChange> changes = new ArrayList<>();
+        List<TaskStatus.PartitionStatus> partitions = new ArrayList<>();
+        Map.of("quotes", new RecordCounts(9000, 0, 0), "trades", new RecordCounts(83, 11, 15))
+                .forEach((table, counts) -> {
+                    var statement = (Statement.CreateTable) StatementParser.parseStatement(SqlText.of(
+                            "CREATE TABLE %1$s (ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = '%1$s', 'format' = 'json')"
+                                    .formatted(table)));
+                    changes.add(new StreamEntry((StreamTable) statement.table(), "id", 1, List.of(), Map.of()));
+                    var outcomes = new RecentOutcomes(counts, counts, counts, "");
+                    partitions.add(new TaskStatus.PartitionStatus(table, 0, 0, 0, 0, 0, outcomes, null, List.of()));
+                });
+        changes.add(dataflow.withGeneration(dataflow.proposeGeneration()));
+        cluster.catalog = Catalog.EMPTY.apply(changes);
+        var task = new TaskStatus(
+                1, 1, 0, 0, partitions, RowCounts.ZERO, Map.of(), Map.of(), null, QueryDiagnostics.EMPTY, null);
+        cluster.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
+                "worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of(task))));
+        startServer(createEngine(), null);
+
+        String series = "bullpen_task_%s_records_total{dataflow=\"1\",role=\"primary\",table=\"%s\",task=\"0\"} %d.0";
+        assertThat(sendRequest(createRequest("/metrics")).body())
+                .contains(
+                        series.formatted("accepted", "trades", 80),
+                        series.formatted("late", "trades", 8),
+                        series.formatted("rejected", "trades", 12),
+                        series.formatted("accepted", "quotes", 9000));
     }
 
     @Test

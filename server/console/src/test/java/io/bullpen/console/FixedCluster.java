@@ -11,14 +11,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** A coordinator with an empty catalog, whose role and status the test sets. */
+/** A coordinator whose catalog, role and status the test sets. */
 final class FixedCluster implements ClusterControl {
+    volatile Catalog catalog = Catalog.EMPTY;
     volatile boolean leader = true;
     volatile ClusterStatus status = new ClusterStatus(List.of());
 
     @Override
     public Catalog getCatalog() {
-        return Catalog.EMPTY;
+        return catalog;
     }
 
     @Override
