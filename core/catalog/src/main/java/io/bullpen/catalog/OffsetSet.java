@@ -6,7 +6,12 @@ import java.util.stream.Stream;
 
 /** Offsets of one partition, as nonempty ranges that are in order and do not touch. */
 public record OffsetSet(List<OffsetRange> ranges) {
-    static final OffsetSet EMPTY = new OffsetSet(List.of());
+    public static final OffsetSet EMPTY = new OffsetSet(List.of());
+
+    /** Returns the offsets of {@code range}, which may be empty. */
+    public static OffsetSet of(OffsetRange range) {
+        return startingAt(range.start()).retainBelow(range.end());
+    }
 
     static OffsetSet startingAt(long offset) {
         return new OffsetSet(List.of(new OffsetRange(offset, Long.MAX_VALUE)));
@@ -29,7 +34,7 @@ public record OffsetSet(List<OffsetRange> ranges) {
         return getEnd() == Long.MAX_VALUE;
     }
 
-    OffsetSet retainBelow(long offset) {
+    public OffsetSet retainBelow(long offset) {
         return subtract(startingAt(offset));
     }
 
@@ -37,11 +42,11 @@ public record OffsetSet(List<OffsetRange> ranges) {
         return subtract(retainBelow(offset));
     }
 
-    OffsetSet add(OffsetSet other) {
+    public OffsetSet add(OffsetSet other) {
         return startingAt(0).subtract(startingAt(0).subtract(this).subtract(other));
     }
 
-    OffsetSet subtract(OffsetSet other) {
+    public OffsetSet subtract(OffsetSet other) {
         List<OffsetRange> remaining = ranges;
         for (OffsetRange removed : other.ranges) {
             remaining = remaining.stream()

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest extends ClusterFixture {
     private static final LogPartition LATE = Namespace.DEFAULT.getLatePartition("events");
@@ -164,6 +165,149 @@ class AuditTest extends ClusterFixture {
         assertThat(outputs.get("copy_b").formatHex()).isEqualTo(expectedHash);
         assertThat(runAudit(AuditPeriod.UNBOUNDED).outputs().get("copy_a").formatHex())
                 .isNotEqualTo(expectedHash);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "json     | name, event_time                    | name, event_time AS renamed",
+                "avro     | name, event_time                    | name, event_time, 1 AS added",
+                "protobuf | name, event_time                    | name",
+                "avro     | CAST(7 AS BIGINT) AS id, event_time | event_time, CAST(7 AS BIGINT) AS id"
+            })
+    void keepsTheHashOfAFinalRangeAfterAReplacement(String format, String oldColumns, String newColumns) {
+        execute("CREATE QUERY replaced WITH ('format' = '%s') AS SELECT %s FROM events".formatted(format, oldColumns));
+        runFeed(5000);
+        AuditPeriod period = new AuditPeriod(Long.MIN_VALUE, getNowNanos() - 2_000_000_000L);
+        OutputHash expected = runAudit(period).outputs().get("replaced");
+
+        execute("CREATE OR REPLACE QUERY replaced AS SELECT %s FROM events".formatted(newColumns));
+        runFeed(3000);
+
+        OutputHash actual = runAudit(period).outputs().get("replaced");
+        assertThat(actual.getRowCount()).isPositive().isEqualTo(expected.getRowCount());
+        assertThat(actual.formatHex()).isEqualTo(expected.formatHex());
+    }
+
+    @Test
+    void assignsARowToOneRangeOrNamesItIfItsTimeIsNull() {
+        String sparseTime = "CASE WHEN name = 'k0' THEN event_time END AS sparse_time";
+        execute("CREATE QUERY two_times AS SELECT %s, event_time FROM events".formatted(sparseTime));
+        execute("CREATE QUERY one_time AS SELECT %s FROM events".formatted(sparseTime));
+        runFeed(6000);
+
+        AuditReport report = runAudit(new AuditPeriod(getNowNanos() - 3_000_000_000L, getNowNanos() - 2_000_000_000L));
+
+        assertThat(report.outputs().get("two_times").getRowCount()).isEqualTo(20);
+        assertThat(report.outputs().get("one_time").getRowCount()).isEqualTo(10);
+        assertThat(report.warnings()).singleElement().asString().contains("one_time", "no known time");
+    }
+
+    @Test
+    void warnsOfAHashOfAShortenedTopic() {
+        List<OffsetRange> stored = log.listOffsets("bullpen.results.copy_a");
+        for (int index = 0; index < stored.size(); index++) {
+            simulator.awaitResult(client.deleteRecords(
+                    new LogPartition("bullpen.results.copy_a", index),
+                    stored.get(index).end() / 2));
+        }
+
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).warnings())
+                .singleElement()
+                .asString()
+                .contains("copy_a", "no longer retained");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1000000", "7, 10", "0, -1"})
+    void failsWhenSideOutputRecordHasNoSourceRecord(int partition, long offset) {
+        String record = "{\"partition\":%d,\"offset\":%d}".formatted(partition, offset);
+        log.appendRecord(LATE, null, ByteSlice.ofUtf8(record), Map.of());
+
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).listProblems())
+                .singleElement()
+                .asString()
+                .contains("offset %d is unexpected".formatted(offset));
+    }
+
+    @Test
+    void countsARecordThatTwoDataflowsReadOnce() {
+        createHistoryTable();
+        execute(
+                "CREATE QUERY merged WITH ('start' = 'earliest') AS SELECT name FROM events UNION ALL SELECT name FROM history");
+        advanceWatermark("events");
+        advanceWatermark("history");
+
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).formatText())
+                .contains("OK: each of %d source records".formatted(countRecords("events")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void coversRecordsThatWereFetchedTogetherWithLaterOnes(boolean bounded) {
+        createHistoryTable();
+        execute("CREATE QUERY names AS SELECT name FROM history");
+        for (int minute = 0; minute < 40; minute++) {
+            appendHistory(40 - minute);
+            if (minute == (bounded ? 13 : 33)) {
+                appendHistory(50);
+            }
+            if (minute % 10 == 9) {
+                simulator.runFor(12_000);
+            }
+        }
+        AuditPeriod period =
+                new AuditPeriod(Long.MIN_VALUE, bounded ? getNowNanos() - 25 * 60_000_000_000L : Long.MAX_VALUE);
+
+        assertAuditRequiresLateHistory(period);
+    }
+
+    @Test
+    void coversRecordsThatOnlyAMergedDataflowHasRead() {
+        createHistoryTable();
+        for (int index = 0; index < 3000; index++) {
+            appendHistory(index == 2 ? 4000 : 3000 - index);
+        }
+        execute("CREATE QUERY from_latest AS SELECT name FROM history");
+        execute("CREATE QUERY from_earliest WITH ('start' = 'earliest') AS SELECT name FROM history");
+        for (int index = 0;
+                index < 3000 && getCatalog().listDataflows("history").size() > 1;
+                index++) {
+            appendHistory(0);
+            simulator.runFor(100);
+        }
+        assertThat(getCatalog().listDataflows("history")).hasSize(1);
+
+        assertAuditRequiresLateHistory(AuditPeriod.UNBOUNDED);
+    }
+
+    private void assertAuditRequiresLateHistory(AuditPeriod period) {
+        assertThat(runAudit(period).listProblems()).isEmpty();
+        LogPartition late = Namespace.DEFAULT.getLatePartition("history");
+        simulator.awaitResult(client.deleteRecords(
+                late, log.listOffsets(late.topic()).getFirst().end()));
+        assertThat(runAudit(period).listProblems())
+                .singleElement()
+                .asString()
+                .contains("is missing from bullpen.late.history");
+    }
+
+    private void createHistoryTable() {
+        log.ensureTopic("history", 1);
+        execute("""
+                CREATE TABLE history (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('connector' = 'kafka', 'topic' = 'history', 'format' = 'json', 'idle-timeout' = '1h')
+                """);
+    }
+
+    private void appendHistory(long ageMinutes) {
+        String row = "{\"name\":\"k\",\"event_time\":%d}".formatted(simulator.getEpochMillis() - ageMinutes * 60_000);
+        log.appendRecord(new LogPartition("history", 0), null, ByteSlice.ofUtf8(row), Map.of());
+    }
+
+    private void advanceWatermark(String table) {
+        execute("ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:20' FORCE".formatted(table));
     }
 
     private long getNowNanos() {

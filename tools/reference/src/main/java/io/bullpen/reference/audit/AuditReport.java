@@ -4,20 +4,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 
-/** The audited ranges of the sources, and the hash of each query's output by query name. */
+/**
+ * The audited ranges of the sources, and the hash of each query's output by query name.
+ *
+ * @param otherProblems those of side-output records outside {@code partitions}
+ * @param unauditedOffsetCount the retained source offsets of the time range that are outside {@code partitions}
+ */
 public record AuditReport(
-        List<PartitionAudit> partitions, List<String> warnings, SortedMap<String, OutputHash> outputs) {
+        List<PartitionAudit> partitions,
+        List<String> otherProblems,
+        long unauditedOffsetCount,
+        List<String> warnings,
+        SortedMap<String, OutputHash> outputs) {
     public List<String> listProblems() {
-        List<String> problems = partitions.stream()
-                .flatMap(audit -> audit.problems().stream()
-                        .map(problem -> "partition %d of %s: %s"
-                                .formatted(
-                                        audit.range().partition(), audit.range().table(), problem)))
-                .toList();
+        List<String> problems = new ArrayList<>();
+        for (PartitionAudit audit : partitions) {
+            audit.problems()
+                    .forEach(problem -> problems.add(
+                            formatProblem(audit.range().table(), audit.range().partition(), problem)));
+        }
+        problems.addAll(otherProblems);
         return problems.isEmpty() && countSourceRecords() == 0
                 ? List.of(
                         "no checkpoint covers a retained record of this time range; widen the range, or wait for a checkpoint")
                 : problems;
+    }
+
+    static String formatProblem(String table, int partition, String problem) {
+        return "partition %d of %s: %s".formatted(partition, table, problem);
     }
 
     public String formatText() {
@@ -36,7 +50,7 @@ public record AuditReport(
             CountedRange range = audit.range();
             lines.add(formatPartitionRow(
                     range.table(),
-                    range.dataflowId(),
+                    range.dataflowId() == CountedRange.NO_DATAFLOW ? "-" : Integer.toString(range.dataflowId()),
                     range.partition(),
                     range.offsets().start(),
                     range.offsets().end(),
@@ -49,6 +63,11 @@ public record AuditReport(
         lines.add(formatOutputRow("query", "rows", "hash"));
         outputs.forEach((query, hash) -> lines.add(formatOutputRow(query, hash.getRowCount(), hash.formatHex())));
         lines.add("");
+        if (unauditedOffsetCount > 0) {
+            lines.add(
+                    "NOTE: %d source offsets are not audited, because no query has needed them or no checkpoint covers them"
+                            .formatted(unauditedOffsetCount));
+        }
         warnings.forEach(warning -> lines.add("WARNING: " + warning));
         List<String> problems = listProblems();
         problems.forEach(problem -> lines.add("FAILED: " + problem));
@@ -60,9 +79,7 @@ public record AuditReport(
     }
 
     private long countSourceRecords() {
-        return partitions.stream()
-                .mapToLong(audit -> audit.sourceCounts().getTotal())
-                .sum();
+        return partitions.stream().mapToLong(PartitionAudit::distinctCount).sum();
     }
 
     private static String formatPartitionRow(Object... cells) {

@@ -10,9 +10,11 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -29,13 +31,21 @@ public final class Auditor {
         Catalog catalog = snapshot.catalog();
         List<ReplayMark> checkpoints = snapshot.checkpoints();
         List<PartitionAudit> partitions = new ArrayList<>();
-        List<String> warnings = new ArrayList<>();
+        Set<String> warnings = new LinkedHashSet<>();
+        List<String> otherProblems = new ArrayList<>();
+        long unauditedOffsetCount = 0;
         for (StreamEntry stream : catalog.streams().values()) {
             StreamAuditor auditor = new StreamAuditor(store, namespace, catalog, stream, checkpoints);
+            List<ReplayMark> allMarks = new ArrayList<>();
             for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {
                 partitions.addAll(auditor.auditDataflow(marks, period));
                 warnings.addAll(auditor.listRetentionWarnings(marks, period));
+                allMarks.addAll(marks);
             }
+            partitions.addAll(auditor.auditUncountedOffsets(allMarks, period));
+            warnings.addAll(auditor.listUncountedRetentionWarnings());
+            otherProblems.addAll(auditor.listImpossibleRecords());
+            unauditedOffsetCount += auditor.countUnauditedOffsets();
         }
         catalog.dataflows().values().stream()
                 .filter(dataflow -> dataflow.error() != null)
@@ -52,8 +62,10 @@ public final class Auditor {
         Map<String, OutputHash> outputs = catalog.queries().values().parallelStream()
                 .filter(QueryEntry::isCurrent)
                 .collect(Collectors.toMap(
-                        entry -> entry.query().name(), entry -> OutputHash.computeHash(store, entry, period)));
-        return new AuditReport(partitions, warnings, new TreeMap<>(outputs));
+                        entry -> entry.query().name(), entry -> OutputHash.computeHash(store, catalog, entry, period)));
+        new TreeMap<>(outputs).forEach((query, hash) -> warnings.addAll(hash.listWarnings(query)));
+        return new AuditReport(
+                partitions, otherProblems, unauditedOffsetCount, List.copyOf(warnings), new TreeMap<>(outputs));
     }
 
     private static Collection<List<ReplayMark>> groupMarksByDataflow(

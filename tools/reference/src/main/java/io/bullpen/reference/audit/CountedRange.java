@@ -9,6 +9,9 @@ import java.util.Optional;
 
 /** Offsets of one source partition, with the counts that a dataflow has checkpointed for them. */
 public record CountedRange(String table, int dataflowId, int partition, OffsetRange offsets, RecordCounts counts) {
+    /** The {@code dataflowId} of a range for which the engine has kept no counts, and which has the reference's. */
+    static final int NO_DATAFLOW = -1;
+
     /**
      * Returns the shortest range between two of {@code marks} that covers the retained part of {@code period}.
      *
@@ -26,12 +29,12 @@ public record CountedRange(String table, int dataflowId, int partition, OffsetRa
                 continue;
             }
             minOffset = getPoint(mark, partition).offset();
-            if (first == null || mark.timeNanos() <= period.startNanos()) {
+            if (first == null || period.startsAfter(mark)) {
                 first = mark;
             } else {
                 last = mark;
             }
-            if (mark.timeNanos() >= period.endNanos()) {
+            if (period.endsBefore(mark, partition)) {
                 break;
             }
         }

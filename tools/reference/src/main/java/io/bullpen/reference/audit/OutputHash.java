@@ -1,14 +1,17 @@
 package io.bullpen.reference.audit;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.data.Column;
-import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.store.RecordStore;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -21,24 +24,46 @@ public final class OutputHash {
     private BigInteger sum = BigInteger.ZERO;
     private long rowCount;
 
+    private long untimedRowCount;
+    private boolean shortened;
+
     private OutputHash() {}
 
-    /** Omits the rows whose first TIMESTAMP column is outside {@code period}. */
-    static OutputHash computeHash(RecordStore store, QueryEntry entry, AuditPeriod period) {
+    /** Hashes the rows in the topic of {@code entry} whose {@linkplain ResultTimes time} is in {@code period}. */
+    static OutputHash computeHash(RecordStore store, Catalog catalog, QueryEntry entry, AuditPeriod period) {
         OutputHash hash = new OutputHash();
-        List<Column> columns = entry.query().plan().columns();
-        boolean bounded = !period.equals(AuditPeriod.UNBOUNDED);
+        ResultTimes times = new ResultTimes(QueryLineage.of(catalog, entry).listWriters());
+        boolean bounded = !period.equals(AuditPeriod.UNBOUNDED) && times.hasTimestampColumn();
         store.scanTopic(entry.topic(), record -> {
             byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
-            Long timeNanos = bounded
-                    ? RowFormats.decodeFirstTimestamp(
-                            value, columns, entry.query().format())
-                    : null;
-            if (timeNanos == null || period.contains(timeNanos)) {
+            Optional<Boolean> included = bounded ? times.findTime(value).map(period::contains) : Optional.of(true);
+            if (included.isEmpty()) {
+                hash.untimedRowCount++;
+            } else if (included.get()) {
                 hash.addRecord(Objects.requireNonNullElse(record.key(), new byte[0]), value);
             }
         });
+        List<OffsetRange> stored = store.listOffsets(entry.topic());
+        hash.shortened = stored.isEmpty()
+                || stored.stream().anyMatch(range -> range.start() > 0)
+                || catalog.failures().stream()
+                        .anyMatch(failure ->
+                                failure.topicDeleted() && failure.topic().equals(entry.topic()));
         return hash;
+    }
+
+    /** Describes the rows of {@code query} that may belong in this hash and are not in it. */
+    List<String> listWarnings(String query) {
+        List<String> warnings = new ArrayList<>();
+        if (untimedRowCount > 0) {
+            warnings.add("%d rows of %s have no known time, so only an audit without --from and --to hashes them"
+                    .formatted(untimedRowCount, query));
+        }
+        if (shortened) {
+            warnings.add("the hash of %s may lack rows, because the first records of its topic are no longer retained"
+                    .formatted(query));
+        }
+        return warnings;
     }
 
     public long getRowCount() {

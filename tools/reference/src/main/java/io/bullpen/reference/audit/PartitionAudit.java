@@ -7,5 +7,7 @@ import java.util.List;
  * The comparison of one range of the source with the engine's counts and side outputs.
  *
  * @param sourceCounts the reference's classification of the records in the log
+ * @param distinctCount the number of those records that are in no earlier range of the audit
  */
-public record PartitionAudit(CountedRange range, RecordCounts sourceCounts, List<String> problems) {}
+public record PartitionAudit(
+        CountedRange range, RecordCounts sourceCounts, long distinctCount, List<String> problems) {}

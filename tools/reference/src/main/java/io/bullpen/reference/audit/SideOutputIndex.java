@@ -2,9 +2,11 @@ package io.bullpen.reference.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.catalog.OffsetSet;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -48,6 +51,32 @@ final class SideOutputIndex {
                         describeOffsets(excess, -1, "missing from").stream(),
                         describeOffsets(excess, 1, "unexpected or repeated in").stream())
                 .toList();
+    }
+
+    /**
+     * Returns, by source partition, the problem of the records that are wrong however their source records are classified.
+     *
+     * @param stored the offsets of the source, listed after this index was read
+     * @param unaudited by partition, the offsets among which to look for repetitions
+     */
+    Map<Integer, String> findImpossibleRecords(List<OffsetRange> stored, IntFunction<OffsetSet> unaudited) {
+        Map<Integer, String> problems = new TreeMap<>();
+        recordCounts.forEach((partition, counts) -> {
+            long endOffset = partition >= 0 && partition < stored.size()
+                    ? stored.get(partition).end()
+                    : 0;
+            SortedMap<Long, Integer> excess = new TreeMap<>();
+            counts.forEach((offset, count) -> {
+                if (offset < 0
+                        || offset >= endOffset
+                        || (count > 1 && unaudited.apply(partition).contains(offset))) {
+                    excess.put(offset, count);
+                }
+            });
+            describeOffsets(excess, 1, "unexpected or repeated in")
+                    .ifPresent(problem -> problems.put(partition, problem));
+        });
+        return problems;
     }
 
     private Optional<String> describeOffsets(SortedMap<Long, Integer> excess, int sign, String problem) {

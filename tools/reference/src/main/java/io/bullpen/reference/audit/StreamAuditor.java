@@ -3,36 +3,46 @@ package io.bullpen.reference.audit;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.OffsetSet;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
-import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.reference.source.PartitionClassifier;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.RecordedGaps;
+import io.bullpen.reference.source.SourceSnapshot;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Classifies ranges of one stream again, and compares the outcome with what the engine recorded. */
 final class StreamAuditor {
-    private final RecordStore store;
+    private final Catalog catalog;
+    private final SourceHistory history;
     private final StreamEntry stream;
     private final RecordedGaps gaps;
     private final SideOutputIndex late;
     private final SideOutputIndex rejected;
 
     private final Map<DataflowEntry, ReplayMark> checkpoints = new LinkedHashMap<>();
+
+    /** By partition, the offsets that have been audited. */
+    private final Map<Integer, OffsetSet> auditedOffsets = new ConcurrentHashMap<>();
+
+    /** By partition, the offsets of the period that {@link #auditUncountedOffsets} has left, retained or not. */
+    private final Map<Integer, OffsetSet> unauditedOffsets = new ConcurrentHashMap<>();
 
     StreamAuditor(
             RecordStore store,
@@ -47,18 +57,18 @@ final class StreamAuditor {
                         dataflow, dataflow.getInput(stream.table().name()).selectMark(checkpoint));
             }
         }
-        this.store = store;
+        this.catalog = catalog;
         this.stream = stream;
         String table = stream.table().name();
         gaps = new RecordedGaps(catalog);
         late = new SideOutputIndex(store, namespace.getLatePartition(table), gaps);
         rejected = new SideOutputIndex(store, namespace.getRejectedPartition(table), gaps);
+        history = new SourceHistory(store, stream);
     }
 
     /** Audits what one dataflow has read. {@code marks} are its marks in time order. */
     List<PartitionAudit> auditDataflow(List<ReplayMark> marks, AuditPeriod period) {
-        List<OffsetRange> stored =
-                stream.listReplayableOffsets(store.listOffsets(stream.table().topic()));
+        List<OffsetRange> stored = history.getStoredOffsets();
         return IntStream.range(0, Math.min(stored.size(), stream.partitionCount()))
                 .parallel()
                 .mapToObj(partition -> CountedRange.findRange(
@@ -68,76 +78,218 @@ final class StreamAuditor {
                         stored.get(partition).start(),
                         period))
                 .flatMap(Optional::stream)
-                .map(range -> auditRange(range, createClassifier(range, marks)))
+                .map(range -> auditRange(
+                        range,
+                        findLastPoint(
+                                        listPoints(marks, range.partition()),
+                                        range.offsets().start())
+                                .orElseThrow()))
                 .toList();
     }
 
     /** Describes the parts of {@code period} that {@link #auditDataflow} omits. */
     List<String> listRetentionWarnings(List<ReplayMark> marks, AuditPeriod period) {
-        List<OffsetRange> stored =
-                stream.listReplayableOffsets(store.listOffsets(stream.table().topic()));
+        List<OffsetRange> stored = history.getStoredOffsets();
         return IntStream.range(0, stream.partitionCount())
                 .mapToObj(partition -> CountedRange.findRange(stream.table().name(), partition, marks, 0, period))
                 .flatMap(Optional::stream)
                 .filter(range -> range.partition() >= stored.size()
                         || range.offsets().start()
                                 < stored.get(range.partition()).start())
-                .map(range -> "partition %d of %s is not audited in full, because offset %d is no longer retained"
-                        .formatted(
-                                range.partition(),
-                                range.table(),
-                                range.offsets().start()))
+                .map(range -> formatRetentionWarning(
+                        range.partition(), range.offsets().start()))
                 .toList();
     }
 
-    /** Only the watermark at the start of {@code range} is taken from the engine. */
-    private PartitionClassifier createClassifier(CountedRange range, List<ReplayMark> marks) {
-        Stream<SourcePoint> earlierPoints = marks.stream()
-                .map(mark -> CountedRange.getPoint(mark, range.partition()))
-                .filter(point -> point.offset() <= range.offsets().start());
-        return new PartitionClassifier(
-                stream.table(),
-                stream.schemaHistory(),
-                range.partition(),
-                Stream.concat(stream.advances().stream(), earlierPoints).toList(),
-                stream.arrivalBounds());
+    /**
+     * Audits, after all dataflows, the offsets that were read although no two marks enclose them: those of removed dataflows,
+     * and those after the replay points of a checkpoint. {@code marks} are those of all dataflows.
+     */
+    List<PartitionAudit> auditUncountedOffsets(List<ReplayMark> marks, AuditPeriod period) {
+        return IntStream.range(0, Math.min(history.getStoredOffsets().size(), stream.partitionCount()))
+                .parallel()
+                .mapToObj(partition -> auditUncountedOffsets(partition, marks, period))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<PartitionAudit> auditUncountedOffsets(int partition, List<ReplayMark> marks, AuditPeriod period) {
+        OffsetRange stored = history.getStoredOffsets().get(partition);
+        long startOffset = marks.stream()
+                .filter(period::startsAfter)
+                .mapToLong(mark -> mark.getOffset(partition))
+                .reduce(0, Math::max);
+        long endOffset = marks.stream()
+                .filter(mark -> period.endsBefore(mark, partition))
+                .mapToLong(mark -> mark.getOffset(partition))
+                .reduce(stored.end(), Math::min);
+        OffsetSet read = findOffsetsOfRemovedDataflows(partition);
+        for (Map.Entry<DataflowEntry, ReplayMark> entry : checkpoints.entrySet()) {
+            SourcePoint point = CountedRange.getPoint(entry.getValue(), partition);
+            long passedNanos = getPassedNanos(entry.getKey(), entry.getValue());
+            if (passedNanos > period.startNanos() && stored.start() <= point.offset() && point.offset() < endOffset) {
+                long readOffset = history.findReadOffset(point, passedNanos);
+                read = read.add(OffsetSet.of(new OffsetRange(point.offset(), readOffset)));
+                if (passedNanos >= period.endNanos()) {
+                    endOffset = Math.min(endOffset, readOffset);
+                }
+            }
+        }
+        OffsetSet periodOffsets = OffsetSet.of(new OffsetRange(0, endOffset)).retainFrom(startOffset);
+        List<SourcePoint> points = listRetainedPoints(marks, partition);
+        long firstOffset = Math.max(
+                points.stream().mapToLong(SourcePoint::offset).min().orElse(stored.end()),
+                gaps.findFirstCoveredOffset(stream.table().name(), partition));
+        OffsetSet pending = read.retainFrom(Math.max(startOffset, firstOffset))
+                .retainBelow(endOffset)
+                .subtract(getAuditedOffsets(partition));
+        List<PartitionAudit> audits = new ArrayList<>();
+        for (OffsetRange offsets : pending.ranges()) {
+            audits.add(auditRange(
+                    new CountedRange(
+                            stream.table().name(), CountedRange.NO_DATAFLOW, partition, offsets, RecordCounts.ZERO),
+                    findLastPoint(points, offsets.start()).orElseThrow()));
+        }
+        unauditedOffsets.put(partition, periodOffsets.subtract(getAuditedOffsets(partition)));
+        return audits;
+    }
+
+    /** Describes the offsets of removed dataflows that {@link #auditUncountedOffsets} has omitted because of retention. */
+    List<String> listUncountedRetentionWarnings() {
+        List<String> warnings = new ArrayList<>();
+        new TreeMap<>(unauditedOffsets)
+                .forEach((partition, unaudited) -> unaudited
+                        .subtract(unaudited.subtract(findOffsetsOfRemovedDataflows(partition)))
+                        .retainFrom(gaps.findFirstCoveredOffset(stream.table().name(), partition))
+                        .retainBelow(history.getStoredOffsets().get(partition).start())
+                        .ranges()
+                        .stream()
+                        .findFirst()
+                        .ifPresent(range -> warnings.add(formatRetentionWarning(partition, range.start()))));
+        return warnings;
+    }
+
+    /** Counts the retained offsets that {@link #auditUncountedOffsets} has left. */
+    long countUnauditedOffsets() {
+        return unauditedOffsets.entrySet().stream()
+                .flatMap(
+                        entry -> entry
+                                .getValue()
+                                .retainFrom(history.getStoredOffsets()
+                                        .get(entry.getKey())
+                                        .start())
+                                .ranges()
+                                .stream())
+                .mapToLong(range -> range.end() - range.start())
+                .sum();
+    }
+
+    /** Describes the side-output records that name no source record, or repeat one that was not audited. */
+    List<String> listImpossibleRecords() {
+        List<String> problems = new ArrayList<>();
+        for (SideOutputIndex index : List.of(late, rejected)) {
+            index.findImpossibleRecords(
+                            history.getStoredOffsets(),
+                            partition -> unauditedOffsets.getOrDefault(partition, OffsetSet.EMPTY))
+                    .forEach((partition, problem) -> problems.add(
+                            AuditReport.formatProblem(stream.table().name(), partition, problem)));
+        }
+        return problems;
+    }
+
+    private String formatRetentionWarning(int partition, long offset) {
+        return "partition %d of %s is not audited in full, because offset %d is no longer retained"
+                .formatted(partition, stream.table().name(), offset);
+    }
+
+    private OffsetSet getAuditedOffsets(int partition) {
+        return auditedOffsets.getOrDefault(partition, OffsetSet.EMPTY);
+    }
+
+    private OffsetSet findOffsetsOfRemovedDataflows(int partition) {
+        return stream.committedSideOutputs().getOrDefault(partition, List.of()).stream()
+                .map(OffsetSet::of)
+                .reduce(OffsetSet.EMPTY, OffsetSet::add);
+    }
+
+    /** Returns the retained points with a known watermark: the beginning, {@code marks} and the starts of the queries. */
+    private List<SourcePoint> listRetainedPoints(List<ReplayMark> marks, int partition) {
+        List<SourcePoint> points = new ArrayList<>(listPoints(marks, partition));
+        points.add(new SourcePoint(partition, 0, Long.MIN_VALUE));
+        catalog.queries()
+                .values()
+                .forEach(entry -> SourceSnapshot.findQueryStart(
+                                catalog, entry, stream.table().name(), partition)
+                        .ifPresent(points::add));
+        points.removeIf(point ->
+                point.offset() < history.getStoredOffsets().get(partition).start());
+        return points;
+    }
+
+    private static List<SourcePoint> listPoints(List<ReplayMark> marks, int partition) {
+        return marks.stream()
+                .map(mark -> CountedRange.getPoint(mark, partition))
+                .toList();
+    }
+
+    private static Optional<SourcePoint> findLastPoint(List<SourcePoint> points, long maxOffset) {
+        return points.stream()
+                .filter(point -> point.offset() <= maxOffset)
+                .max(Comparator.comparingLong(SourcePoint::offset).thenComparingLong(SourcePoint::watermarkNanos));
+    }
+
+    /** Returns a watermark that every reader had reached before {@code checkpoint}. The start of a dataflow shows none. */
+    private static long getPassedNanos(DataflowEntry dataflow, ReplayMark checkpoint) {
+        return checkpoint.timeNanos() > dataflow.startNanos() ? checkpoint.timeNanos() : Long.MIN_VALUE;
     }
 
     /** One dataflow can pass an offset before the one that commits its side output has checkpointed it. */
-    private boolean isAheadOfWriter(int partition, long offset) {
+    private boolean isAheadOfWriter(RecordOutcome.Excluded excluded) {
+        long offset = excluded.record().offset();
         return checkpoints.entrySet().stream()
-                .anyMatch(entry -> offset
-                                >= CountedRange.getPoint(entry.getValue(), partition)
-                                        .offset()
+                .anyMatch(entry -> offset >= entry.getValue().getOffset(excluded.partition())
+                        && excluded.watermarkNanos() >= getPassedNanos(entry.getKey(), entry.getValue())
                         && entry.getKey()
-                                .getOwnedOffsets(stream.table().name(), partition)
+                                .getOwnedOffsets(stream.table().name(), excluded.partition())
                                 .contains(offset));
     }
 
-    private PartitionAudit auditRange(CountedRange range, PartitionClassifier classifier) {
+    /** {@code start} is a retained point no later than {@code range}. */
+    private PartitionAudit auditRange(CountedRange range, SourcePoint start) {
         LongAdder acceptedCount = new LongAdder();
+        LongAdder distinctCount = new LongAdder();
         List<Long> lateOffsets = new ArrayList<>();
         List<Long> rejectedOffsets = new ArrayList<>();
-        store.scanRange(new LogPartition(stream.table().topic(), range.partition()), range.offsets(), record -> {
-            switch (classifier.classifyRecord(record)) {
+        Set<Long> optionalOffsets = new HashSet<>();
+        OffsetSet audited = getAuditedOffsets(range.partition());
+        long firstCoveredOffset = gaps.findFirstCoveredOffset(range.table(), range.partition());
+        history.classifyRange(start, range.offsets(), (outcome, offset) -> {
+            switch (outcome) {
                 case RecordOutcome.Accepted _ -> acceptedCount.increment();
-                case RecordOutcome.Excluded excluded ->
-                    (excluded.reason() == RecordOutcome.Reason.LATE ? lateOffsets : rejectedOffsets)
-                            .add(record.offset());
+                case RecordOutcome.Excluded excluded -> {
+                    (excluded.reason() == RecordOutcome.Reason.LATE ? lateOffsets : rejectedOffsets).add(offset);
+                    if (offset < firstCoveredOffset || isAheadOfWriter(excluded)) {
+                        optionalOffsets.add(offset);
+                    }
+                }
                 case RecordOutcome.Heartbeat _ -> {}
             }
+            if (!(outcome instanceof RecordOutcome.Heartbeat) && !audited.contains(offset)) {
+                distinctCount.increment();
+            }
         });
+        auditedOffsets.put(range.partition(), audited.add(OffsetSet.of(range.offsets())));
         RecordCounts counts = new RecordCounts(acceptedCount.sum(), lateOffsets.size(), rejectedOffsets.size());
-        long firstCoveredOffset = gaps.findFirstCoveredOffset(range.table(), range.partition());
-        Predicate<Long> mayBeUncommitted =
-                offset -> offset < firstCoveredOffset || isAheadOfWriter(range.partition(), offset);
-        List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets, mayBeUncommitted));
-        problems.addAll(rejected.compareOffsets(range, rejectedOffsets, mayBeUncommitted));
-        if (!counts.equals(range.counts())) {
+        List<String> problems = new ArrayList<>(late.compareOffsets(range, lateOffsets, optionalOffsets::contains));
+        problems.addAll(rejected.compareOffsets(range, rejectedOffsets, optionalOffsets::contains));
+        CountedRange counted = range.dataflowId() == CountedRange.NO_DATAFLOW
+                ? new CountedRange(range.table(), range.dataflowId(), range.partition(), range.offsets(), counts)
+                : range;
+        if (!counts.equals(counted.counts())) {
             problems.add(
                     "the engine's counts differ from the log, which has %d accepted, %d late and %d rejected records"
                             .formatted(counts.accepted(), counts.late(), counts.rejected()));
         }
-        return new PartitionAudit(range, counts, problems);
+        return new PartitionAudit(counted, counts, distinctCount.sum(), problems);
     }
 }

@@ -9,6 +9,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.reference.execution.KeyedNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -46,21 +47,35 @@ public final class RowFormats {
         }
     }
 
-    /** Returns the first TIMESTAMP column of a result record, or null if it has none or was written with other columns. */
+    /** Returns true if {@code column} has a date and a time of day. */
+    public static boolean isTimestamp(Column column) {
+        return column.type().kind() == TypeKind.TIMESTAMP && !column.type().isDate();
+    }
+
+    /** Returns the first TIMESTAMP of a result record that is not NULL, or null if it has none or is malformed. */
     public static @Nullable Long decodeFirstTimestamp(byte[] bytes, List<Column> columns, DataFormat format) {
-        int index = columns.stream()
-                .map(column -> column.type().kind() == TypeKind.TIMESTAMP
-                        && !column.type().isDate())
-                .toList()
-                .indexOf(true);
-        if (index < 0) {
-            return null;
-        }
         try {
-            return (Long) ColumnValues.convertValue(
-                    ReferenceFormat.of(format).parseResult(bytes, columns).get(index), columns.get(index), null);
+            List<@Nullable FieldValue> values = ReferenceFormat.of(format).parseResult(bytes, columns);
+            for (int index = 0; index < columns.size(); index++) {
+                if (isTimestamp(columns.get(index))
+                        && ColumnValues.convertValue(values.get(index), columns.get(index), null)
+                                instanceof Long timeNanos) {
+                    return timeNanos;
+                }
+            }
+            return null;
         } catch (IOException _) {
             return null;
+        }
+    }
+
+    /** Returns true if {@code query} encodes some row as exactly {@code bytes}. */
+    public static boolean isEncodedBy(byte[] bytes, StandingQuery query) {
+        try {
+            return Arrays.equals(
+                    bytes, encodeRow(decodeResult(bytes, query.plan().columns(), query.format()), query));
+        } catch (IOException _) {
+            return false;
         }
     }
 
