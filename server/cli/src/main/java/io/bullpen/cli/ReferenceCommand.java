@@ -64,11 +64,12 @@ final class ReferenceCommand implements Callable<Integer> {
         PrintWriter output = command.commandLine().getOut();
         AtomicLong rowCount = new AtomicLong();
         ExpectedRows.printRows(log, kafka.getNamespace(), queryName, row -> {
-            output.append(row).append('\n');
-            if (rowCount.incrementAndGet() % ROWS_PER_FLUSH == 0) {
-                flushOutput(output);
-            }
-        });
+                    output.append(row).append('\n');
+                    if (rowCount.incrementAndGet() % ROWS_PER_FLUSH == 0) {
+                        flushOutput(output);
+                    }
+                })
+                .ifPresent(command.commandLine().getErr()::println);
         flushOutput(output);
         return rowCount.get();
     }

@@ -51,6 +51,14 @@ class ExpectedRowsTest {
     }
 
     @Test
+    void printsTheRowsOfEveryVersion() {
+        input.addQuery("prices", "SELECT price FROM trades", Long.MIN_VALUE, 500_000_000);
+        input.addQuery("prices", "SELECT -price AS debit FROM trades", 500_000_000, QueryEntry.NO_END);
+
+        assertThat(listRows("prices")).containsExactly("{price:9}", "{price:10}", "{debit:-11}", "{debit:-12}");
+    }
+
+    @Test
     void namesUnknownQuery() {
         assertThatThrownBy(() -> listRows("bras"))
                 .isInstanceOf(QueryException.class)

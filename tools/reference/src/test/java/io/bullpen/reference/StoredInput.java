@@ -6,12 +6,15 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StateTransfer;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.plan.table.Table;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.MemoryRecordStore;
 import io.bullpen.reference.store.RecordStore;
@@ -33,19 +36,23 @@ public final class StoredInput {
     public static final long APPEND_MILLIS = 1_000_000_000;
 
     private final Map<String, List<List<CommittedRecord>>> topics = new HashMap<>();
-    private final StreamTable table = parseTable("'format' = 'json'");
+    private final Map<String, Long> firstOffsets = new HashMap<>();
     private Catalog catalog = Catalog.EMPTY;
 
     /** Creates the stream {@code trades} with two partitions. */
     public StoredInput() {
-        applyChange(new StreamEntry(table, "id", 2, List.of(), Map.of()));
+        addStream("trades");
     }
 
     public static StreamTable parseTable(String options) {
+        return parseTable("trades", options);
+    }
+
+    private static StreamTable parseTable(String name, String options) {
         String sql = """
-                CREATE TABLE trades (symbol VARCHAR, price DECIMAL(9, 0) NOT NULL, ts TIMESTAMP(3),
-                  WATERMARK FOR ts AS ts - INTERVAL '0.2' SECOND) WITH ('connector' = 'kafka', 'topic' = 'trades', %s)
-                """.formatted(options);
+                CREATE TABLE %1$s (symbol VARCHAR, price DECIMAL(9, 0) NOT NULL, ts TIMESTAMP(3),
+                  WATERMARK FOR ts AS ts - INTERVAL '0.2' SECOND) WITH ('connector' = 'kafka', 'topic' = '%1$s', %2$s)
+                """.formatted(name, options);
         return (StreamTable) ((Statement.CreateTable) StatementParser.parseStatement(SqlText.of(sql))).table();
     }
 
@@ -63,11 +70,35 @@ public final class StoredInput {
     }
 
     public RecordStore getStore() {
-        return new MemoryRecordStore(topics);
+        RecordStore all = new MemoryRecordStore(topics);
+        return new RecordStore() {
+            @Override
+            public List<OffsetRange> listOffsets(String topic) {
+                return all.listOffsets(topic).stream()
+                        .map(range -> new OffsetRange(
+                                Math.min(firstOffsets.getOrDefault(topic, 0L), range.end()), range.end()))
+                        .toList();
+            }
+
+            @Override
+            public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+                return all.fetchPages(requests, maxWaitMillis);
+            }
+        };
+    }
+
+    /** Removes the offsets below {@code firstOffset} from each partition, as retention does. */
+    public void expireRecords(String topic, long firstOffset) {
+        firstOffsets.put(topic, firstOffset);
     }
 
     public void applyChange(CatalogChange change) {
         catalog = catalog.apply(List.of(change));
+    }
+
+    /** Adds a stream with the columns of {@code trades}. */
+    public void addStream(String name) {
+        applyChange(new StreamEntry(parseTable(name, "'format' = 'json'"), "id", 2, List.of(), Map.of()));
     }
 
     public void addQuery(String name, String sql) {
@@ -75,7 +106,11 @@ public final class StoredInput {
     }
 
     public void addQuery(String name, String sql, long startNanos, long endNanos) {
-        LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of(sql), List.of(table));
+        LogicalPlan plan = QueryTranslator.translateQuery(
+                SqlText.of(sql),
+                catalog.streams().values().stream()
+                        .<Table>map(StreamEntry::table)
+                        .toList());
         StandingQuery query =
                 new StandingQuery(catalog.nextId(), name, plan, startNanos, Strategy.KEY, DataFormat.JSON, 2);
         applyChange(new QueryEntry(

@@ -29,8 +29,12 @@ public record SourceSnapshot(
         List<SourcePoint> advances,
         List<ArrivalBound> arrivalBounds,
         SchemaHistory schemaHistory) {
-    /** Describes stream {@code name}. {@code storedRanges} must have been listed before {@code catalog} was read. */
-    public static SourceSnapshot of(Catalog catalog, String name, List<OffsetRange> storedRanges) {
+    /**
+     * Describes stream {@code name}, and fails unless it retains the input of {@code queries}. {@code storedRanges} must have
+     * been listed before {@code catalog} was read.
+     */
+    public static SourceSnapshot of(
+            Catalog catalog, String name, List<OffsetRange> storedRanges, List<QueryEntry> queries) {
         StreamEntry stream = catalog.getStream(name);
         if (storedRanges.size() < stream.partitionCount()) {
             throw new QueryException(
@@ -44,7 +48,8 @@ public record SourceSnapshot(
         for (int partition = 0; partition < ranges.size(); partition++) {
             OffsetRange stored = ranges.get(partition);
             if (stored.start() > 0 || !catalog.listGaps(name).isEmpty()) {
-                SourcePoint start = findStartPoint(catalog, stream.table(), partition, stored.start());
+                checkRetention(catalog, queries, stream.table(), partition, stored.start());
+                SourcePoint start = findStartPoint(catalog, name, partition, stored);
                 ranges.set(partition, new OffsetRange(start.offset(), stored.end()));
                 advances.add(start);
             }
@@ -70,14 +75,28 @@ public record SourceSnapshot(
     }
 
     /** Without the first records of a partition, its watermark is known only from a recorded point onward. */
-    private static SourcePoint findStartPoint(Catalog catalog, StreamTable table, int partition, long firstOffset) {
+    private static SourcePoint findStartPoint(Catalog catalog, String table, int partition, OffsetRange stored) {
         return catalog.queries().values().stream()
-                .flatMap(entry -> findQueryStart(catalog, entry, table.name(), partition).stream())
+                .flatMap(entry -> findQueryStart(catalog, entry, table, partition).stream())
+                .filter(point -> point.offset() >= stored.start())
                 .min(Comparator.comparingLong(SourcePoint::offset))
-                .filter(point -> point.offset() >= firstOffset)
-                .orElseThrow(() -> new QueryException(
+                .orElse(new SourcePoint(partition, stored.end(), Long.MIN_VALUE));
+    }
+
+    private static void checkRetention(
+            Catalog catalog, List<QueryEntry> queries, StreamTable table, int partition, long firstOffset) {
+        for (QueryEntry entry : queries) {
+            if (findQueryStart(catalog, entry, table.name(), partition)
+                    .filter(point -> point.offset() < firstOffset)
+                    .isPresent()) {
+                throw new QueryException(
                         SqlState.DATA_CORRUPTED,
-                        "retention has removed the records of %s below offset %d, so the reference cannot repeat the queries; raise the topic's retention"
-                                .formatted(new LogPartition(table.topic(), partition), firstOffset)));
+                        "retention has removed the records of %s below offset %d, so the reference cannot repeat query \"%s\"; raise the topic's retention, or select newer queries with --query"
+                                .formatted(
+                                        new LogPartition(table.topic(), partition),
+                                        firstOffset,
+                                        entry.query().name()));
+            }
+        }
     }
 }

@@ -74,25 +74,47 @@ public final class OutputVerifier {
                 .orElse(report);
     }
 
+    /**
+     * A cluster that lags can record a statement at an event time that the snapshot already treats as final. Drops justify
+     * any number of attempts, so those after {@link #MAX_ATTEMPT_COUNT} admit no new query.
+     */
     private VerificationReport compareWithRetries() {
+        int queryIdLimit = Integer.MAX_VALUE;
         for (int attempt = 1; ; attempt++) {
             Catalog catalog = catalogReader.get();
             List<String> omissions = new ArrayList<>();
+            List<QueryVersions> selected = listQueries(catalog);
             List<QueryVersions> comparable = new ArrayList<>();
-            for (QueryVersions query : listQueries(catalog)) {
-                new FailureIntervals(catalog)
-                        .explainOmission(query)
-                        .ifPresentOrElse(omissions::add, () -> comparable.add(query));
+            for (QueryVersions query : selected) {
+                query.explainOmission(catalog).ifPresent(omissions::add);
+                if (query.entries().getFirst().query().id() >= queryIdLimit) {
+                    omissions.add("Query \"%s\" was not compared: it was created during the verification."
+                            .formatted(query.getName()));
+                } else {
+                    new FailureIntervals(catalog)
+                            .explainOmission(query)
+                            .ifPresentOrElse(omissions::add, () -> comparable.add(query));
+                }
             }
             List<QueryVersions> queries = sampleQueries(comparable);
-            VerificationContext context = takeSnapshot(queries);
-            VerificationReport report = compareQueries(
-                    context, queries.stream().map(QueryVersions::getTopic).collect(Collectors.toSet()), omissions);
-            // A cluster that lags can record a statement at an event time that the snapshot already treats as final.
-            if (report.differences().isEmpty() || attempt == MAX_ATTEMPT_COUNT || context.isCatalogCurrent()) {
+            VerificationContext context = takeSnapshot(queries, selected);
+            VerificationReport report =
+                    compareQueries(context, collectTopics(queries), collectTopics(selected), omissions);
+            if (report.differences().isEmpty() || context.isCatalogCurrent()) {
                 return report;
             }
+            if (attempt >= MAX_ATTEMPT_COUNT) {
+                Catalog latest = catalogReader.get();
+                if (queries.stream().noneMatch(query -> query.isNewlyDropped(latest))) {
+                    return report;
+                }
+                queryIdLimit = Math.min(queryIdLimit, catalog.nextId());
+            }
         }
+    }
+
+    private static Set<String> collectTopics(List<QueryVersions> queries) {
+        return queries.stream().map(QueryVersions::getTopic).collect(Collectors.toSet());
     }
 
     private List<QueryVersions> listQueries(Catalog catalog) {
@@ -120,12 +142,12 @@ public final class OutputVerifier {
                 new SplittableRandom(sample.seed()));
     }
 
-    private VerificationContext takeSnapshot(List<QueryVersions> queries) {
+    private VerificationContext takeSnapshot(List<QueryVersions> compared, List<QueryVersions> selected) {
         Set<String> outputTopics =
                 new TreeSet<>(Set.of(namespace.getErrorPartition().topic()));
         Set<String> sourceTopics = new TreeSet<>();
-        for (QueryVersions query : queries) {
-            outputTopics.add(query.getTopic());
+        outputTopics.addAll(collectTopics(compared));
+        for (QueryVersions query : selected) {
             for (StreamTable table : query.getStreams()) {
                 outputTopics.add(namespace.getLatePartition(table.name()).topic());
                 outputTopics.add(namespace.getRejectedPartition(table.name()).topic());
@@ -139,11 +161,12 @@ public final class OutputVerifier {
                 store, catalogReader, namespace, options, catalogReader.get(), ranges, new AtomicBoolean());
     }
 
+    /** Compares {@code resultTopics}, and the side outputs of the streams of all queries with {@code selectedTopics}. */
     private VerificationReport compareQueries(
-            VerificationContext context, Set<String> resultTopics, List<String> omissions) {
+            VerificationContext context, Set<String> resultTopics, Set<String> selectedTopics, List<String> omissions) {
         Map<List<DataflowInput>, List<QueryVersions>> queriesByInputs =
                 QueryVersions.listAll(context.catalog()).stream()
-                        .filter(query -> resultTopics.contains(query.getTopic()))
+                        .filter(query -> selectedTopics.contains(query.getTopic()))
                         .collect(Collectors.groupingBy(
                                 query -> DataflowInput.listInputs(
                                         query.getNewest().query().plan()),
@@ -164,21 +187,31 @@ public final class OutputVerifier {
                     .filter(input -> comparedTables.add(input.table()))
                     .map(input -> new SideOutputComparison(context, input.table(), inputs))
                     .toList();
-            report = report.mergeWith(compareGroup(context, group, sideOutputs));
+            List<QueryVersions> compared = group.stream()
+                    .filter(query -> resultTopics.contains(query.getTopic()))
+                    .toList();
+            if (!compared.isEmpty() || !sideOutputs.isEmpty()) {
+                report = report.mergeWith(compareGroup(context, group.getFirst().getStreams(), compared, sideOutputs));
+            }
         }
         return report;
     }
 
     private VerificationReport compareGroup(
-            VerificationContext context, List<QueryVersions> queries, List<SideOutputComparison> sideOutputs) {
-        VerificationReport report = new VerificationPass(context, queries, sideOutputs).compareOutput(isMemoryLow);
+            VerificationContext context,
+            List<StreamTable> tables,
+            List<QueryVersions> queries,
+            List<SideOutputComparison> sideOutputs) {
+        VerificationReport report =
+                new VerificationPass(context, tables, queries, sideOutputs).compareOutput(isMemoryLow);
         int queriesPerPass = report.rowCounts().size();
         while (report.differences().isEmpty() && report.rowCounts().size() < queries.size()) {
             List<QueryVersions> candidates = queries.stream()
                     .skip(report.rowCounts().size())
                     .limit(queriesPerPass)
                     .toList();
-            report = report.mergeWith(new VerificationPass(context, candidates, List.of()).compareOutput(isMemoryLow));
+            report = report.mergeWith(
+                    new VerificationPass(context, tables, candidates, List.of()).compareOutput(isMemoryLow));
         }
         return report;
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The queries that have written one result topic since its last gap, oldest first. Each replaced its predecessor. */
 public record QueryVersions(List<QueryEntry> entries) {
@@ -39,6 +40,22 @@ public record QueryVersions(List<QueryEntry> entries) {
 
     public QueryEntry getNewest() {
         return entries.getLast();
+    }
+
+    /** Returns a sentence about the rows that precede these versions and that the reference cannot compute, if there are any. */
+    public Optional<String> explainOmission(Catalog catalog) {
+        return new RecordedGaps(catalog).followsGap(entries.getFirst())
+                ? Optional.of("The rows of query \"%s\" before its last gap are omitted, because their input is lost."
+                        .formatted(getName()))
+                : Optional.empty();
+    }
+
+    /** Returns true if {@code latest} shows that the query has been dropped since these entries were read. */
+    boolean isNewlyDropped(Catalog latest) {
+        QueryEntry newest = latest.queries().get(getNewest().query().id());
+        return newest == null
+                || (!isDropped()
+                        && QueryLineage.of(latest, newest).findCurrent().isEmpty());
     }
 
     QueryEntry getLastWriter() {

@@ -3,6 +3,8 @@ package io.bullpen.reference.verification;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.source.MergedScan;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.RecordedGaps;
@@ -10,7 +12,9 @@ import io.bullpen.reference.source.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Compares the late and rejected outputs of one stream with the reference's classification. */
 final class SideOutputComparison {
@@ -20,14 +24,23 @@ final class SideOutputComparison {
     /** By source partition, where the side outputs must be complete. */
     private final List<Set<ReadRange>> requiredRanges = new ArrayList<>();
 
-    /** A query reads from {@code startOffset} until the partition's watermark reaches {@code endNanos}. */
-    private record ReadRange(long startOffset, long endNanos) {
+    /** The offsets that the reference classifies. */
+    private final List<OffsetRange> scannedRanges;
+
+    private volatile boolean omitsRecords;
+
+    /**
+     * A query reads from {@code startOffset} until the partition's watermark reaches {@code endNanos}.
+     *
+     * @param waitsForOtherStreams true if it reads no further than the watermark of its other streams requires
+     */
+    private record ReadRange(long startOffset, long endNanos, boolean waitsForOtherStreams) {
         boolean contains(RecordOutcome.Excluded excluded) {
             return excluded.record().offset() >= startOffset && excluded.watermarkNanos() < endNanos;
         }
     }
 
-    /** Records are required only while a query on {@code inputs}, which include {@code table}, is running. */
+    /** The batches come from a scan of {@code inputs}, which include {@code table}. */
     SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
         this.table = table;
         late = TopicComparison.ofSideOutput(
@@ -35,23 +48,46 @@ final class SideOutputComparison {
         rejected = TopicComparison.ofSideOutput(
                 context, context.namespace().getRejectedPartition(table), SideRecords::normalizeExcluded);
         Catalog catalog = context.catalog();
+        List<OffsetRange> stored =
+                context.getRanges(catalog.getStream(table).table().topic());
+        scannedRanges = SourceSnapshot.of(catalog, table, stored, List.of()).ranges();
+        late.retainKeys(SideRecords.createSourceFilter(this::admitRecord));
+        rejected.retainKeys(SideRecords.createSourceFilter(this::admitRecord));
         boolean running = catalog.queries().values().stream()
                 .anyMatch(entry -> entry.endNanos() == QueryEntry.NO_END
                         && DataflowInput.listInputs(entry.query().plan()).equals(inputs));
-        for (int partition = 0; partition < catalog.getStream(table).partitionCount(); partition++) {
+        for (int partition = 0; partition < scannedRanges.size(); partition++) {
             long firstOffset = new RecordedGaps(catalog).findFirstCoveredOffset(table, partition);
             Set<ReadRange> ranges = new HashSet<>();
             for (QueryEntry entry : catalog.queries().values()) {
-                if (running && entry.getEntryNanos() < entry.endNanos()) {
+                Optional<SourcePoint> start = SourceSnapshot.findQueryStart(catalog, entry, table, partition);
+                if (start.isEmpty() || entry.getEntryNanos() >= entry.endNanos()) {
+                    continue;
+                }
+                if (start.get().offset() < scannedRanges.get(partition).start()) {
+                    omitsRecords = true;
+                }
+                // A join with a stream outside the scan may have stalled, unless a running query relies on it.
+                List<DataflowInput> queryInputs =
+                        DataflowInput.listInputs(entry.query().plan());
+                if (running || queryInputs.size() == 1 || queryInputs.equals(inputs)) {
                     // A query from the beginning must read every record, whatever start point the engine has stored.
-                    SourceSnapshot.findQueryStart(catalog, entry, table, partition)
-                            .map(start -> entry.query().startNanos() == Long.MIN_VALUE ? 0 : start.offset())
-                            .ifPresent(offset ->
-                                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entry.endNanos())));
+                    long offset = entry.query().startNanos() == Long.MIN_VALUE
+                            ? 0
+                            : start.get().offset();
+                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entry.endNanos(), queryInputs.size() > 1));
                 }
             }
             requiredRanges.add(ranges);
         }
+    }
+
+    Optional<String> explainOmission() {
+        return omitsRecords
+                ? Optional.of(
+                        "The oldest late and rejected records of table \"%s\" were not compared, because their input is no longer retained."
+                                .formatted(table))
+                : Optional.empty();
     }
 
     TopicComparison getLate() {
@@ -63,19 +99,30 @@ final class SideOutputComparison {
     }
 
     void compareRecords(MergedScan.Batch batch) {
-        for (RecordOutcome.Excluded excluded : batch.excludedRecords().getOrDefault(table, List.of())) {
-            expectRecord(
-                    excluded,
-                    requiredRanges.get(excluded.partition()).stream().anyMatch(range -> range.contains(excluded)));
-        }
+        batch.excludedRecords().getOrDefault(table, List.of()).forEach(excluded -> expectRecord(excluded, _ -> true));
         batch.optionalRecords()
                 .getOrDefault(table, List.of())
-                .forEach(excluded -> expectRecord(excluded, /* required= */ false));
+                .forEach(excluded -> expectRecord(excluded, range -> !range.waitsForOtherStreams()));
         late.readAhead();
         rejected.readAhead();
     }
 
-    private void expectRecord(RecordOutcome.Excluded excluded, boolean required) {
+    /** Returns false, and notes the omission, for a source record that precedes the scan. */
+    private boolean admitRecord(int partition, long offset) {
+        if (partition >= 0
+                && partition < scannedRanges.size()
+                && offset >= 0
+                && offset < scannedRanges.get(partition).start()) {
+            omitsRecords = true;
+            return false;
+        }
+        return true;
+    }
+
+    private void expectRecord(RecordOutcome.Excluded excluded, Predicate<ReadRange> rangeFilter) {
+        boolean required = requiredRanges.get(excluded.partition()).stream()
+                .filter(rangeFilter)
+                .anyMatch(range -> range.contains(excluded));
         TopicComparison topic = excluded.reason() == RecordOutcome.Reason.LATE ? late : rejected;
         topic.expectSideRecord(SideRecords.formatExcluded(excluded), required);
     }

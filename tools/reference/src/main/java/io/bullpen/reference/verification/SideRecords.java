@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,15 @@ final class SideRecords {
 
     static String normalizeError(byte[] json) {
         return normalizeRecord(json, ERROR_FIELDS);
+    }
+
+    /** Returns a filter for canonical late and rejected records that applies {@code filter} to their partition and offset. */
+    static Predicate<@Nullable String> createSourceFilter(BiPredicate<Integer, Long> filter) {
+        return text -> {
+            JsonNode record = parseJson(String.valueOf(text).getBytes(StandardCharsets.UTF_8));
+            return filter.test(
+                    record.path("partition").asInt(-1), record.path("offset").asLong(-1));
+        };
     }
 
     /** Returns a filter for canonical error records that omits those of queries other than {@code queryIds}. */

@@ -33,6 +33,9 @@ final class TopicComparison {
     private final String topic;
     private final TopicCursor cursor;
     private final SequenceMatcher matcher;
+
+    /** True if its first offsets are gone. They may have held only records that no compared query has written. */
+    private final boolean shortened;
     /** Null for a result topic. */
     private final @Nullable Function<byte[], String> normalizer;
 
@@ -52,9 +55,7 @@ final class TopicComparison {
         RecordedGaps gaps = new RecordedGaps(context.catalog());
         cursor = new TopicCursor(context.store(), topic, gaps.omitEarlierOutput(topic, context.getRanges(topic)));
         matcher = new SequenceMatcher(context.getRanges(topic).size(), valueFormatter);
-        if (gaps.lacksLaterOutput(topic, context.getRanges(topic))) {
-            matcher.reportDifference(null, "retention has removed the first records, so it cannot be compared");
-        }
+        shortened = gaps.lacksLaterOutput(topic, context.getRanges(topic));
     }
 
     /** Compares the sequence of values of each record key. */
@@ -82,7 +83,15 @@ final class TopicComparison {
     }
 
     Optional<String> findDifference() {
-        return Optional.ofNullable(matcher.getDifference()).map(difference -> "in " + topic + ", " + difference);
+        String location = shortened ? topic + ", from which retention has removed the first records" : topic;
+        return Optional.ofNullable(matcher.getDifference()).map(difference -> "in " + location + ", " + difference);
+    }
+
+    Optional<String> explainOmission() {
+        return shortened
+                ? Optional.of("The first records of %s were not compared, because they are no longer retained."
+                        .formatted(topic))
+                : Optional.empty();
     }
 
     void retainKeys(Predicate<@Nullable String> newKeyFilter) {

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a set of streams that compares as many of its queries as fit in memory. */
@@ -41,16 +43,21 @@ final class VerificationPass {
     private final @Nullable TopicComparison errors;
     private final Map<Integer, Long> errorCountsById = new HashMap<>();
 
-    /** {@code sideOutputs} are those that no earlier pass has compared. */
+    /** {@code sideOutputs} are those that no earlier pass has compared. Without {@code candidates}, it compares only them. */
     VerificationPass(
-            VerificationContext context, List<QueryVersions> candidates, List<SideOutputComparison> sideOutputs) {
+            VerificationContext context,
+            List<StreamTable> tables,
+            List<QueryVersions> candidates,
+            List<SideOutputComparison> sideOutputs) {
         this.context = context;
         this.sideOutputs = sideOutputs;
         parallelism = context.options().parallelism();
-        tables = candidates.getFirst().getStreams();
+        this.tables = tables;
+        List<QueryEntry> entries =
+                candidates.stream().flatMap(query -> query.entries().stream()).toList();
         Catalog catalog = context.catalog();
         List<SourceSnapshot> sources = tables.stream()
-                .map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic())))
+                .map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()), entries))
                 .toList();
         KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, sources, candidates) : null;
         candidates.forEach(query ->
@@ -64,7 +71,7 @@ final class VerificationPass {
                 sources,
                 table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
                 parallelism);
-        errors = context.options().samplesKeys()
+        errors = context.options().samplesKeys() || candidates.isEmpty()
                 ? null
                 : TopicComparison.ofSideOutput(
                         context, context.namespace().getErrorPartition(), SideRecords::normalizeError);
@@ -165,7 +172,11 @@ final class VerificationPass {
                 errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
                 context.options().sample(),
                 listDifferences(),
-                List.of());
+                Stream.concat(
+                                listTopics().stream().map(TopicComparison::explainOmission),
+                                sideOutputs.stream().map(SideOutputComparison::explainOmission))
+                        .flatMap(Optional::stream)
+                        .toList());
     }
 
     private List<StandingQuery> listVersions() {

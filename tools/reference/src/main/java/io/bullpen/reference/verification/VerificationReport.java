@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCounts by query name, the number of committed rows that equal the reference
  * @param differences the first difference of each output that was found to have one
- * @param omissions a sentence for each query that could not be compared
+ * @param omissions a sentence for each part of the output that could not be compared
  */
 public record VerificationReport(
         SortedMap<String, Long> rowCounts,
@@ -72,12 +72,17 @@ public record VerificationReport(
                 errorCount + other.errorCount,
                 sample,
                 Stream.concat(differences.stream(), other.differences.stream()).toList(),
-                Stream.concat(omissions.stream(), other.omissions.stream()).toList());
+                Stream.concat(omissions.stream(), other.omissions.stream())
+                        .distinct()
+                        .toList());
     }
 
     private String formatVerdict() {
         if (!differences.isEmpty()) {
             return "FAILED: " + differences.getFirst();
+        }
+        if (isSuccess() && !omissions.isEmpty()) {
+            return "The compared output equals the reference. The output named above is not verified.";
         }
         return isSuccess()
                 ? "The committed output equals the reference."

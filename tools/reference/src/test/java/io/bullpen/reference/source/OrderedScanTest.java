@@ -46,7 +46,7 @@ class OrderedScanTest {
             input.appendTrade(1, "B", row, row / ROWS_PER_MILLI + 1);
         }
         PagedStore store = new PagedStore(input.getStore(), new ArrayList<>());
-        SourceSnapshot source = SourceSnapshot.of(input.getCatalog(), "trades", store.listOffsets("trades"));
+        SourceSnapshot source = SourceSnapshot.of(input.getCatalog(), "trades", store.listOffsets("trades"), List.of());
 
         List<EventRow> rows = new ArrayList<>();
         try (OrderedScan scan = new OrderedScan(store, source, SourceSelector.ALL_ROWS, Parallelism.CALLING_THREAD)) {

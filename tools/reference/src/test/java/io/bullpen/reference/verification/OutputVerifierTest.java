@@ -1,7 +1,9 @@
 package io.bullpen.reference.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
@@ -114,6 +116,113 @@ class OutputVerifierTest {
         commitSideRecord("bullpen.errors");
 
         assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is missing");
+    }
+
+    @Test
+    void requiresSideRecordsOfSuspendedQueries() {
+        input.getCatalog()
+                .queries()
+                .values()
+                .forEach(entry -> input.applyChange(entry.withEnd(1_000_000_000, "limit")));
+        commitRows("prices", "9 10 11 12");
+        commitSideRecord("bullpen.errors");
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is missing");
+
+        // The rejected record follows the suspension.
+        commitSideRecord("bullpen.late.trades");
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY).isSuccess()).isTrue();
+    }
+
+    @Test
+    void requiresSideRecordsOfATableThatNoSampledQueryReads() {
+        commitOutput("9 10 11 12 14 15");
+        for (int index = 0; index < 10_000; index++) {
+            input.appendTrade(0, "A", 7, 2000 + index);
+            commitRows("prices", "7");
+        }
+        input.appendTrade(0, "A", 1, 100_000);
+        input.appendTrade(1, "A", 1, 100_000);
+        input.addStream("quotes");
+        input.addQuery("quoted", "SELECT price FROM quotes");
+        input.appendRecord("quotes", 0, null, "{");
+
+        assertFailure(
+                VerificationOptions.IN_MEMORY.withSample(1, 1, 1),
+                "in 1 queries",
+                "bullpen.rejected.quotes",
+                "is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesSideRecordsOfExpiredInputAsNotCompared(boolean sideRecordExpired) {
+        commitOutput("9 10 11 12");
+        input.getCatalog().queries().keySet().forEach(id -> input.applyChange(new CatalogChange.RemoveQuery(id)));
+        addQueryAfterRetention();
+        input.expireRecords("bullpen.late.trades", sideRecordExpired ? 1 : 0);
+
+        VerificationReport report = verifyOutput(VerificationOptions.IN_MEMORY);
+        assertThat(report.isSuccess()).as(report.formatText()).isTrue();
+        assertThat(report.formatText()).contains("not compared").doesNotContain("The committed output equals");
+
+        commitSideRecord("bullpen.rejected.trades");
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.rejected.trades", "is a duplicate");
+    }
+
+    @Test
+    void needsOnlyTheInputOfTheComparedQueries() {
+        commitOutput("9 10 11 12 14 15");
+        addQueryAfterRetention();
+
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY.withQueries(List.of("newer")))
+                        .isSuccess())
+                .isTrue();
+        assertThatThrownBy(() -> verifyOutput(VerificationOptions.IN_MEMORY))
+                .hasMessageContaining("retention has removed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bullpen.late.trades", "bullpen.errors", "bullpen.results.prices"})
+    void failsIfRetentionHasRemovedExpectedOutput(String topic) {
+        commitOutput("9 10 11 12");
+        input.expireRecords(topic, 1);
+
+        assertFailure(VerificationOptions.IN_MEMORY, topic, "retention has removed");
+    }
+
+    @Test
+    void acceptsAResultTopicThatWasEmptiedBeforeItsQueryBegan() {
+        commitOutput("1 2 9 10 11 12");
+        input.expireRecords("bullpen.results.prices", 2);
+
+        VerificationReport report = verifyOutput(VerificationOptions.IN_MEMORY);
+        assertThat(report.isSuccess()).as(report.formatText()).isTrue();
+        assertThat(report.omissions()).singleElement().asString().contains("bullpen.results.prices");
+    }
+
+    @Test
+    void repeatsTheComparisonWhileComparedQueriesAreDropped() {
+        commitOutput("9 10 11 12");
+        for (int index = 0; index < 6; index++) {
+            input.addQuery("lagging_" + index, PRICES);
+            commitRows("lagging_" + index, "9 10");
+        }
+        // Each attempt fetches the source once, and meanwhile a query is dropped below the snapshot's watermark.
+        RecordStore store = new ObservedStore(
+                input.getStore(),
+                topic -> input.getCatalog().queries().values().stream()
+                        .filter(entry -> topic.equals("trades")
+                                && entry.isCurrent()
+                                && entry.query().name().startsWith("lagging"))
+                        .findFirst()
+                        .ifPresent(entry -> input.applyChange(entry.withEnd(500_000_000, null))));
+
+        VerificationReport report = new OutputVerifier(
+                        store, input::getCatalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY, () -> false)
+                .runVerification();
+
+        assertThat(report.differences()).isEmpty();
+        assertThat(report.rowCount()).isEqualTo(16);
     }
 
     @Test
@@ -249,6 +358,20 @@ class OutputVerifierTest {
             observer.accept(requests.getFirst().partition().topic());
             return store.fetchPages(requests, maxWaitMillis);
         }
+    }
+
+    /** Adds the query {@code newer}, which starts after the late record, and removes the first source records. */
+    private void addQueryAfterRetention() {
+        input.addQuery("newer", PRICES, 1_000_000_000, QueryEntry.NO_END);
+        input.applyChange(input.getCatalog()
+                .queries()
+                .lastEntry()
+                .getValue()
+                .withDataflow(0, List.of(new SourcePoint(0, 3, 300_000_000), new SourcePoint(1, 2, 300_000_000))));
+        input.appendTrade(0, "A", 1, 100_000);
+        input.appendTrade(1, "A", 1, 100_000);
+        commitRows("newer", "14 15");
+        input.expireRecords("trades", 1);
     }
 
     private void commitOutput(String prices) {
