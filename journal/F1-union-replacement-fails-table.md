@@ -18,3 +18,5 @@ at any other position still stops the dataflow, because the checkpoint is then i
 only exchange `key` and `two-phase`, which have the same state.
 
 **Cost.** Such a replacement reads the topic again.
+
+**Script.** It passes after the fix.

@@ -17,3 +17,5 @@ that ID. It releases the nodes that the new plan lacks. One function, `StateReus
 
 **Cost.** One more plan of a single query per save and load. No format changes. State that 0.2.0 has already restored wrongly is not repaired;
 `verify` reports it, and the changelog says so.
+
+**Script.** It passes after the fix.

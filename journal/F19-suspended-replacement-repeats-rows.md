@@ -21,3 +21,5 @@ Refusing the statement would leave no way to `RESUME` a query whose replacement 
 against the source alone that each row has one result per branch. Reading the other cuts found F19a and the pending reset of F20.
 
 **Cost.** The old definition can run for up to one more window, under the new limits. If it exceeds them, the query is suspended again, and needs a higher limit until the switch.
+
+**Script.** It passes after the fix.

@@ -14,3 +14,5 @@ A pending reset takes effect at its planned time after `RESUME`. For versions of
 version, or from frames that began later than a rebuild would have. A reset by 0.2.0 of a running query without frames left no trace.
 
 **Cost.** One more stored component, `StateTransfer.resetNanos`.
+
+**Script.** It passes after the fix.

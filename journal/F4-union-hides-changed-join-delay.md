@@ -12,3 +12,5 @@
 branches can still be added or removed. The new definition is compared with the one that has the output too, if another is still rebuilding.
 
 **Cost.** Reordering branches with different delays is refused, because it cannot be told from exchanging their delays.
+
+**Script.** It passes after the fix.

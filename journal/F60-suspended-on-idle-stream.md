@@ -13,3 +13,5 @@ a version that ends at its own start, which can be in the future. A successor ca
 of the query discards that unused state, and does not take the predecessor for the failed version.
 
 **Cost.** None.
+
+**Script.** It passes after the fix.

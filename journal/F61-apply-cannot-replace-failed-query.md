@@ -12,3 +12,5 @@ either, so a query that had just been suspended had the same effect.
 **Fix.** A dry run waits for no progress. It still checks the windows and the retention of a rebuild, and the saved state if that exists.
 
 **Cost.** None.
+
+**Script.** It passes after the fix.

@@ -14,3 +14,5 @@ No switch time can be right in general, because some key can have an open sessio
 **Other places checked.** `SESSION` in an `OVER` has one result at each row's own time. `GAP_FILL` has results at window ends only.
 
 **Cost.** Such a replacement needs `'state' = 'empty'`, or a new query.
+
+**Script.** It stops at the refusal. A copy that accepts the refusal, and still requires one session per row, passes.

@@ -7,3 +7,5 @@
 **Symptom.** From 60 s to 5 s, the rows of 55 s were in no bar. From 5 s to 60 s, they were in two.
 
 This is the bug of [F19a](F19a-delayed-window-omitted.md), found independently. That file has the cause, the fix and the cost.
+
+**Script.** It passes after the fix.

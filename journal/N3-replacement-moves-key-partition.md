@@ -14,3 +14,5 @@
 equal record keys and different hashes, so that change is refused for a topic with several partitions (`refusesAKeyTypeWithAnotherHash`).
 
 **Cost.** One more stored component. A successor's rows may change task on their way to the writer.
+
+**Script.** It passes after the fix.

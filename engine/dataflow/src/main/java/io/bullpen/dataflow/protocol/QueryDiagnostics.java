@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one task has observed about individual queries. The maps are by query ID.
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
  * @param loads has every query, so most heartbeats omit it
  */
 public record QueryDiagnostics(
-        Map<Integer, String> stateViolations,
+        Map<Integer, StateViolation> stateViolations,
         Map<Integer, Long> largestStateShares,
         Map<Integer, List<DroppedRows>> droppedRows,
         Map<Integer, Load> loads) {
@@ -30,6 +31,9 @@ public record QueryDiagnostics(
     /** A query's part of the task's state, and of {@link TaskGraph#computeOperatorNanos}. */
     public record Load(long stateBytes, long operatorNanos) {}
 
+    /** {@code maxStateBytes} is the query's own limit at the measurement, which a statement may have changed since. */
+    public record StateViolation(String reason, @Nullable Long maxStateBytes) {}
+
     public static QueryDiagnostics inspectGraph(TaskGraph graph, Catalog catalog, TaskSettings settings) {
         Map<Integer, String> stateViolations = new TreeMap<>();
         Map<Integer, List<DroppedRows>> droppedRows = new TreeMap<>();
@@ -38,9 +42,7 @@ public record QueryDiagnostics(
         Map<Integer, Load> loads = new TreeMap<>();
         usageByQuery.forEach((queryId, usage) -> {
             loads.put(queryId, new Load(usage.stateShareBytes(), nanosByQuery.getOrDefault(queryId, 0L)));
-            long limitBytes = Optional.ofNullable(catalog.queries().get(queryId))
-                    .map(entry -> entry.limits().maxStateBytes())
-                    .orElse(settings.maxStateBytes());
+            long limitBytes = findMaxStateBytes(catalog, queryId).orElse(settings.maxStateBytes());
             if (usage.stateBytes() > limitBytes) {
                 stateViolations.put(
                         queryId,
@@ -54,8 +56,16 @@ public record QueryDiagnostics(
         stateViolations.putAll(
                 findPinnedViolation(usageByQuery, Math.max(MIN_PINNED_LIMIT_BYTES, settings.getMaxResidentBytes())));
         long minTotalBytes = Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes()) / 8;
-        return new QueryDiagnostics(
-                stateViolations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows, loads);
+        Map<Integer, StateViolation> violations = new TreeMap<>();
+        stateViolations.forEach((queryId, reason) -> violations.put(
+                queryId,
+                new StateViolation(reason, findMaxStateBytes(catalog, queryId).orElse(null))));
+        return new QueryDiagnostics(violations, selectLargestShares(usageByQuery, minTotalBytes), droppedRows, loads);
+    }
+
+    private static Optional<Long> findMaxStateBytes(Catalog catalog, int queryId) {
+        return Optional.ofNullable(catalog.queries().get(queryId))
+                .map(entry -> entry.limits().maxStateBytes());
     }
 
     QueryDiagnostics withoutLoads() {

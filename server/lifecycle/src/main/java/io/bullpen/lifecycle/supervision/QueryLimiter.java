@@ -110,8 +110,14 @@ final class QueryLimiter {
         Map<Integer, String> violations = findRateViolations(queries, tasks);
         tasks.stream()
                 .flatMap(task -> task.diagnostics().stateViolations().entrySet().stream())
+                .filter(violation -> queries.stream()
+                        .anyMatch(entry -> entry.query().id() == violation.getKey()
+                                && Objects.equals(
+                                        entry.limits().maxStateBytes(),
+                                        violation.getValue().maxStateBytes())))
                 .max(Map.Entry.comparingByKey())
-                .ifPresent(newest -> violations.put(newest.getKey(), newest.getValue()));
+                .ifPresent(newest ->
+                        violations.put(newest.getKey(), newest.getValue().reason()));
         return violations;
     }
 
@@ -161,7 +167,10 @@ final class QueryLimiter {
                 .thenCompose(hasTopic -> control.recordAtCut(
                         dataflow -> dataflow.id() == dataflowId,
                         (catalog, cutNanos) -> QuerySuspension.planSuspension(catalog, dataflowId, query.id(), cutNanos)
-                                .filter(actual -> actual.findSavedId().equals(predicted.findSavedId()))
+                                .filter(actual -> actual.findSavedId().equals(predicted.findSavedId())
+                                        && actual.violator()
+                                                .limits()
+                                                .equals(predicted.violator().limits()))
                                 .map(actual -> {
                                     LOGGER.warn("Suspending query {}: {}", query.name(), reason);
                                     return actual.listChanges(reason, hasTopic).stream()

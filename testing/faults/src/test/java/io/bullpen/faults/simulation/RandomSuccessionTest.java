@@ -7,6 +7,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies seeded sequences of replacements, resets, suspensions, failures and resumptions to unions and joins. */
 class RandomSuccessionTest extends SuccessionFixture {
@@ -19,6 +20,7 @@ class RandomSuccessionTest extends SuccessionFixture {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    @ValueSource(ints = 86) // Raises a limit while a heartbeat reports that the old one is exceeded.
     void givesEachSourceRowOneResultInEachBranch(int seed) {
         Random random = new Random(seed);
         int branchCount = 1 + seed % 2;
