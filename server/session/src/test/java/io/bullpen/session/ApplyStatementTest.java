@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.sql.SqlScript;
@@ -192,6 +193,17 @@ class ApplyStatementTest extends SessionFixture {
         assertThatThrownBy(() -> applyFiles("PRUNE")).hasMessageContaining("has no rows");
         files.replaceAll((_, _) -> "");
         assertThatThrownBy(() -> applyFiles("PRUNE")).hasMessageContaining("no *.sql file has a CREATE");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N25", message = "already exists")
+    void turnsAViewIntoAQueryOfTheSameName() throws Exception {
+        files.put("f.sql", "CREATE VIEW selected AS SELECT symbol FROM trades");
+        applyFiles("");
+
+        editFiles("CREATE VIEW selected", "CREATE QUERY selected");
+
+        assertThat(applyFiles("PRUNE")).anyMatch(row -> row.startsWith("create|query|selected"));
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
 import java.util.List;
@@ -146,6 +147,23 @@ class AvailabilityTest {
         simulator.runFor(15_000);
 
         assertThat(statement).isCompleted();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K25", message = "restarts after the first minute")
+    void stopsRetryingALinkThatStaysBroken() {
+        simulator.awaitResult(
+                cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '3', 'replicas' = '1')"));
+        simulator.runFor(10_000);
+        cluster.getNetwork().cutLink(WORKERS.getFirst(), WORKERS.getLast(), FEED_MILLIS);
+        simulator.runFor(60_000);
+        int generation = getGeneration();
+
+        simulator.runFor(150_000);
+
+        assertThat(getGeneration() - generation)
+                .as("restarts after the first minute")
+                .isZero();
     }
 
     @Test

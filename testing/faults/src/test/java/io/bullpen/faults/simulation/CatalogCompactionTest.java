@@ -12,6 +12,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,22 @@ class CatalogCompactionTest extends ClusterFixture {
         assertThat(catalog.getStream("events").advances())
                 .extracting(advance -> advance.partition() + ":" + advance.offset())
                 .containsExactly("0:5", "0:19", "0:20", "1:5", "1:10", "1:12", "1:19", "1:20");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K35", message = "stored query versions")
+    void forgetsReplacedDefinitionsWhoseRecordsHaveExpired() {
+        startClusterWithoutQuery("off");
+        for (int version = 0; version < 5; version++) {
+            execute("CREATE OR REPLACE QUERY names AS SELECT name, %d AS version FROM events".formatted(version));
+            runFeed(3000);
+        }
+        log.expireRecords("bullpen.results.names");
+        runFeed(10_000);
+        expireEvents(150);
+        runFeed(60_000);
+
+        assertThat(getCatalog().queries().size()).as("stored query versions").isOne();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +104,48 @@ class MemoryLimitTest extends ClusterFixture {
         runFeed(15_000);
         assertOutputIsCurrent("totals");
         assertOutputEqualsReference();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K8", message = "retention")
+    void resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk() throws IOException {
+        Files.delete(directory.resolve("spill"));
+        startCluster("off");
+        for (int round = 0; round < 15; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        runFeed(8000);
+        expireEvents(100);
+        cluster.getProcess("worker").kill();
+        blockSpillDirectory();
+        cluster.startWorker("worker", 1);
+        runFeed(40_000);
+
+        Files.delete(directory.resolve("spill"));
+        execute("ALTER QUERY totals RESUME");
+        runFeed(15_000);
+
+        assertOutputIsCurrent("totals");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K33", message = "failed")
+    void countsMoreDistinctValuesInOneGroupThanFitTheMemory() throws IOException {
+        Files.delete(directory.resolve("spill"));
+        startClusterWithoutQuery("off");
+        execute("""
+                CREATE QUERY counts AS SELECT window_end, COUNT(DISTINCT name) AS name_count
+                FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '30' SECOND)
+                GROUP BY window_start, window_end""");
+        runFeed(2000);
+        for (int round = 0; round < 10; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        runFeed(40_000);
+
+        assertOutputIsCurrent("counts");
     }
 
     @Test

@@ -429,6 +429,23 @@ class QueryFailureTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @Test
+    @ExpectedFailure(bug = "K41", message = "generation of the healthy query")
+    void keepsTheOtherQueriesRunningWhenOneFails() {
+        execute("CREATE QUERY healthy AS SELECT name FROM events");
+        execute("CREATE QUERY denied AS SELECT event_time FROM events");
+        runFeed(8000);
+        int generation =
+                getCatalog().dataflows().firstEntry().getValue().generation().number();
+
+        log.setWritable("bullpen.results.denied", false);
+        runFeed(10_000);
+
+        assertThat(getCatalog().dataflows().firstEntry().getValue().generation().number())
+                .as("generation of the healthy query")
+                .isEqualTo(generation);
+    }
+
     /** The cohort is a part of each node's ID, so the checkpoint lacks the nodes of the changed query. */
     @Test
     void stopsInsteadOfStartingANodeWithoutItsState() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.expectation.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -182,6 +183,20 @@ class QueryReplacementTest extends ClusterFixture {
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertOutputEqualsReference();
         assertThat(readResults("actual")).isEqualTo(readResults("expected"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "F62", message = "drop its queries first")
+    void dropsATableThatOnlyAReplacedDefinitionRead() {
+        execute("CREATE TABLE old_names (name VARCHAR PRIMARY KEY)");
+        execute("CREATE QUERY joined AS SELECT e.name FROM events e LEFT JOIN old_names n ON e.name = n.name");
+        runFeed(3000);
+        execute("CREATE OR REPLACE QUERY joined AS SELECT name FROM events");
+        runFeed(15_000);
+
+        execute("DROP TABLE old_names");
+
+        assertThat(getCatalog().references()).doesNotContainKey("old_names");
     }
 
     @Test

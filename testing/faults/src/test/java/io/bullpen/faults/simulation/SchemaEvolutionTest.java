@@ -1,6 +1,7 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
@@ -107,6 +108,21 @@ class SchemaEvolutionTest extends ClusterFixture {
 
         assertThat(countRecords("bullpen.rejected.events")).isEqualTo(1000);
         assertThat(requestedIds).as("registry requests").hasSizeLessThan(1000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N16", message = "latest result schema")
+    void registersNoSchemaForARefusedReplacement() {
+        execute("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events");
+
+        assertThatThrownBy(
+                        () -> execute(
+                                "CREATE OR REPLACE QUERY names WITH ('partitions' = '7') AS SELECT name AS refused FROM events"))
+                .hasMessageContaining("partitions");
+
+        assertThat(registry.registerSchema("other-value", "\"int\""))
+                .as("ID after the latest result schema")
+                .isEqualTo(firstId + 2);
     }
 
     @Test
