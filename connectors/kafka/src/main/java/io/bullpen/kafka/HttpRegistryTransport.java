@@ -40,8 +40,10 @@ final class HttpRegistryTransport implements RegistryTransport {
 
     private final Map<String, String> secretProviders;
     private final Map<Map<String, String>, SSLSocketFactory> factoriesByProperties = new ConcurrentHashMap<>();
+    private final TableAccess tableAccess;
 
-    HttpRegistryTransport(Map<String, String> secretProviders) {
+    HttpRegistryTransport(Map<String, String> secretProviders, TableAccess tableAccess) {
+        this.tableAccess = tableAccess;
         this.secretProviders = secretProviders;
     }
 
@@ -52,6 +54,8 @@ final class HttpRegistryTransport implements RegistryTransport {
     }
 
     private CompletableFuture<Response> connectAndSend(Request request) {
+        tableAccess.checkUrl(request.url());
+        tableAccess.checkProperties(request.properties());
         AbstractConfig configuration = new AbstractConfig(PROPERTIES, request.properties(), secretProviders, false);
         CompletableFuture<Response> response = new CompletableFuture<>();
         Thread sender = Thread.startVirtualThread(() -> {

@@ -93,7 +93,8 @@ public final class KafkaLogService implements LogService {
     private final AdminClientConfig configuration;
     private final RetryPolicy retryPolicy;
     private final CompressionType compression;
-    private final HttpRegistryTransport registryTransport = new HttpRegistryTransport(SECRET_PROVIDERS);
+    private final HttpRegistryTransport registryTransport;
+    private final TableAccess tableAccess;
     private final PagePool pagePool = new PagePool();
     private final Set<BrokerSession> sessions = ConcurrentHashMap.newKeySet();
     private final Queue<BrokerSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
@@ -106,10 +107,20 @@ public final class KafkaLogService implements LogService {
      * compression.type}: {@code lz4}, the default, or {@code none}.
      */
     public KafkaLogService(String bootstrapServers, Map<String, String> clientProperties) {
-        this(bootstrapServers, clientProperties, /* retryPolicy= */ null);
+        this(bootstrapServers, clientProperties, TableAccess.UNRESTRICTED);
     }
 
-    KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, @Nullable RetryPolicy retryPolicy) {
+    public KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, TableAccess tableAccess) {
+        this(bootstrapServers, clientProperties, tableAccess, /* retryPolicy= */ null);
+    }
+
+    KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, RetryPolicy retryPolicy) {
+        this(bootstrapServers, clientProperties, TableAccess.UNRESTRICTED, retryPolicy);
+    }
+
+    private KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, TableAccess tableAccess, @Nullable RetryPolicy retryPolicy) {
+        this.tableAccess = tableAccess;
+        registryTransport = new HttpRegistryTransport(SECRET_PROVIDERS, tableAccess);
         this.bootstrapServers = bootstrapServers;
         compression = parseCompression(clientProperties.getOrDefault(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4"));
         Map<String, Object> properties = ClientDefaults.addDefaults(bootstrapServers, clientProperties);
@@ -137,7 +148,8 @@ public final class KafkaLogService implements LogService {
                 this, topic -> CompletableFuture.supplyAsync(() -> openRemote(topic), Thread::startVirtualThread));
     }
 
-    private static LogService openRemote(RemoteTopic topic) {
+    private LogService openRemote(RemoteTopic topic) {
+        tableAccess.checkProperties(topic.clientProperties());
         Map<String, String> properties = new HashMap<>(topic.clientProperties());
         properties.putAll(SECRET_PROVIDERS);
         try {

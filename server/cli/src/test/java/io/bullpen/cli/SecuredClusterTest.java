@@ -1,5 +1,9 @@
 package io.bullpen.cli;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.net.ServerSocket;
 import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
@@ -44,24 +48,67 @@ class SecuredClusterTest {
                 .assertFailure("not a loopback address", correction);
     }
 
+    /** The port is in use, so the broker cannot start even if it accepts the settings. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "",
+        "listener.security.protocol.map=PLAINTEXT:SSL,CONTROLLER:SSL\nssl.client.auth=required\nlistener.name.plaintext.ssl.client.auth=none"
+    })
+    void refusesOpenBrokerListenerInProperties(String properties) throws IOException {
+        try (ServerSocket socket = ProcessCluster.bindPort(0)) {
+            Path file = Files.writeString(directory.resolve("broker.properties"), """
+                    listeners=PLAINTEXT://:%1$d,CONTROLLER://127.0.0.1:0
+                    advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
+                    inter.broker.listener.name=PLAINTEXT
+                    %2$s""".formatted(socket.getLocalPort(), properties));
+
+            CommandResult.runOnCluster(directory, "broker --port %d --broker-config %s".formatted(socket.getLocalPort(), file))
+                    .assertFailure("listener PLAINTEXT", "--insecure");
+        }
+    }
+
+    @Test
+    void securesBundledBrokerAndRestrictsTables() throws Exception {
+        String start = "cluster start --workers 1 --threads 1 --worker-heap 512m --no-sync --base-port %d --credentials %s"
+                .formatted(ProcessCluster.findBasePort(), createCredentials("credentials"));
+        try (var softly = new AutoCloseableSoftAssertions()) {
+            cluster.runCommand(start);
+            String kafka = cluster.readStatus().kafka();
+            cluster.runCommand("generate --format json --workload ../../workloads" + FEED_OPTIONS);
+
+            softly.assertThat(CommandResult.runCommand("verify", "--kafka", kafka, "--kafka-timeout", "3s").errors())
+                    .contains("cannot use Kafka");
+            softly.assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.directory().resolve("broker-1"))))
+                    .isEqualTo("rwx------");
+            softly.assertThat(CommandResult.runOnCluster(cluster.directory(), "sql -c", """
+                    CREATE TABLE feed (trade_time TIMESTAMP(6) NOT NULL, WATERMARK FOR trade_time AS trade_time)
+                    WITH ('topic' = 'trades', 'format' = 'json', 'properties.bootstrap.servers' = '%s')
+                    """.formatted(kafka)).errors())
+                    .contains("--table-access");
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
     @Test
     void runsMainJobAndRefusesUnauthorizedAccess() throws Exception {
-        try (SecuredBroker broker = new SecuredBroker(directory.resolve("home"))) {
+        try (SecuredBroker broker = new SecuredBroker(directory.resolve("home")); SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
             try {
-                startWithDocumentedPermissions(broker);
+                startWithDocumentedPermissions(broker, String.join(",", feed.getAddress(), directory.resolve("feed").toString(), "UNSET_LOGIN"));
                 assertThat(cluster.runCommand(
                                 "bench --workload ../../workloads --queries standard.sql --json" + FEED_OPTIONS))
                         .containsPattern("\"equals_reference\" ?: ?true");
                 checkUsers();
                 checkUnknownNodeIsRefused(broker);
-                checkTableOnReadOnlyCluster();
+                checkTableOnReadOnlyCluster(feed);
+ checkChosenResultTopic(broker);
             } finally {
                 cluster.killNodes();
             }
         }
     }
 
-    private void startWithDocumentedPermissions(SecuredBroker broker) throws Exception {
+    private void startWithDocumentedPermissions(SecuredBroker broker, String tableAccess) throws Exception {
         String options =
                 " --prefix staging --credentials " + createCredentials("credentials") + broker.formatOptions("engine");
         String start =
@@ -78,7 +125,7 @@ class SecuredClusterTest {
                 .assertFailure("retention.ms=-1", "staging.catalog", "--unsafe-topics keep");
 
         broker.setRetention("staging.catalog", "-1");
-        assertThat(cluster.runCommand(start + " --workers 2")).contains("https://");
+        assertThat(cluster.runCommand(start + " --workers 2 --table-access " + tableAccess)).contains("https://");
     }
 
     private void checkUsers() throws Exception {
@@ -123,8 +170,7 @@ class SecuredClusterTest {
     }
 
     /** Both clusters have a topic {@code trades}, but only this one has JSON records. */
-    private void checkTableOnReadOnlyCluster() throws Exception {
-        try (SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
+    private void checkTableOnReadOnlyCluster(SecuredBroker feed) throws Exception {
             cluster.runCommand(
                     "generate --format json --workload ../../workloads" + FEED_OPTIONS + feed.formatOptions("admin"));
             String create = formatRemoteTable(
@@ -146,7 +192,12 @@ class SecuredClusterTest {
                             + readLog("worker-1"))
                     .contains(feed.getAddress())
                     .doesNotContain(SecuredBroker.PASSWORD);
-        }
+    }
+
+    private void checkChosenResultTopic(SecuredBroker broker) throws Exception {
+        broker.grantOperations(TOPIC, "chosen", CREATE, DESCRIBE_CONFIGS, READ, WRITE);
+        cluster.runCommand("sql -c", "CREATE QUERY chosen WITH ('start' = 'earliest', 'topic' = 'chosen')" + SELECT_SQL);
+        assertThat(cluster.runCommand("verify --query chosen")).contains("equals the reference");
     }
 
     private static String formatRemoteTable(SecuredBroker feed, String login) {

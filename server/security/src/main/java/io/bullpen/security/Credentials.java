@@ -115,6 +115,10 @@ public final class Credentials {
                 .formatted(encodePath(AUTHORITY_FILE), encodePath(PASSWORD_FILE));
     }
 
+    String readFile(String fileName) throws IOException {
+        return Files.readString(directory.resolve(fileName));
+    }
+
     String readAdministratorPassword() throws IOException {
         Path file = directory.resolve(PASSWORD_FILE);
         String line = Files.readString(file).strip();

@@ -1,5 +1,16 @@
 package io.bullpen.broker;
 
+import scala.jdk.javaapi.CollectionConverters;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.Endpoint;
+import kafka.server.KafkaConfig;
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,6 +31,24 @@ public final class BrokerProperties {
         builder.configureStorage();
         builder.properties.putAll(settings.properties());
         return builder.properties;
+    }
+
+    /** Returns the names of the listeners that other machines can reach without both TLS and authentication. */
+    public static List<String> listOpenListeners(BrokerSettings settings) throws UnknownHostException {
+        KafkaConfig configuration = new KafkaConfig(buildProperties(settings), false);
+        List<String> names = new ArrayList<>();
+        for (Endpoint listener : CollectionConverters.asJava(configuration.listeners())) {
+            Object clientAuthentication = configuration
+                    .valuesWithPrefixOverride(ListenerName.normalised(listener.listener()).configPrefix())
+                    .get("ssl.client.auth");
+            boolean secured = listener.securityProtocol() == SecurityProtocol.SASL_SSL
+                    || (listener.securityProtocol() == SecurityProtocol.SSL && "required".equals(clientAuthentication));
+            String host = Objects.requireNonNullElse(listener.host(), "");
+            if (!secured && (host.isBlank() || !Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress))) {
+                names.add(listener.listener());
+            }
+        }
+        return names;
     }
 
     private void configureNode(BrokerSettings settings) {

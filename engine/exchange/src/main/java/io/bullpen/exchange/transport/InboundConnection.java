@@ -1,5 +1,6 @@
 package io.bullpen.exchange.transport;
 
+import java.util.Arrays;
 import io.bullpen.data.ByteSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,12 +24,18 @@ final class InboundConnection extends ByteToMessageDecoder {
     /** The sender detects failures. This much longer timeout only frees the socket of a sender that has vanished. */
     private static final int FAILURE_TIMEOUTS_UNTIL_CLOSE = 20;
 
+    /** A larger array grows as its bytes arrive, so that a length field alone cannot exhaust the heap. */
+    private static final int MAX_INITIAL_BYTES = 1 << 20;
+
+    private static final long GROWTH_FACTOR = 8;
+
     private final TransportSettings settings;
     private final LongFunction<InboundLink> linksById;
     private @Nullable InboundLink link;
     private long connectionNumber;
     private long nextPongNanos = System.nanoTime();
     private byte @Nullable [] message;
+    private int messageBytes;
     private int receivedBytes;
 
     /** A TLS channel stays active for a while after it is closed. A later message would follow a gap, or start inside a frame. */
@@ -100,13 +107,17 @@ final class InboundConnection extends ByteToMessageDecoder {
                 throw new CorruptedFrameException(
                         "message length " + length + " is not in 0.." + settings.maxQueuedBytes());
             }
-            message = new byte[length];
+            message = new byte[Math.min(length, MAX_INITIAL_BYTES)];
+            messageBytes = length;
             receivedBytes = 0;
+        }
+        if (receivedBytes == message.length) {
+            message = Arrays.copyOf(message, (int) Math.min(messageBytes, GROWTH_FACTOR * receivedBytes));
         }
         int byteCount = Math.min(input.readableBytes(), message.length - receivedBytes);
         input.readBytes(message, receivedBytes, byteCount);
         receivedBytes += byteCount;
-        if (receivedBytes == message.length) {
+        if (receivedBytes == messageBytes) {
             ByteSlice complete = ByteSlice.of(message);
             message = null;
             receiver.deliverMessage(connectionNumber, complete);

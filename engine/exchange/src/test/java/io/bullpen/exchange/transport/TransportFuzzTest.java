@@ -1,5 +1,7 @@
 package io.bullpen.exchange.transport;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -28,6 +30,22 @@ class TransportFuzzTest {
         stream.putInt(Protocol.PING).putInt(Long.BYTES).putLong(42).putInt(0);
 
         new Fuzzer(3_000, 16 << 20).runTarget(List.of(stream.array()), TransportFuzzTest::receiveBytes);
+    }
+
+    @Test
+    void allocatesFrameAsItsBytesArrive() {
+        var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        TransportSettings settings = TransportSettings.of("localhost", 0, "localhost", null);
+        var channel = new EmbeddedChannel(new InboundConnection(settings, _ -> new InboundLink(null)));
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        channel.writeInbound(Unpooled.buffer()
+                .writeInt(Protocol.MAGIC).writeInt(Protocol.VERSION).writeLong(7).writeLong(1)
+                .writeInt(256 << 20).writeZero(2 << 20));
+
+        assertThat(channel.isActive()).isTrue();
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(64 << 20);
+        channel.finishAndReleaseAll();
     }
 
     private static boolean receiveBytes(byte[] input) {

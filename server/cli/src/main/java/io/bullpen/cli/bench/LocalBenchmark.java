@@ -38,7 +38,7 @@ final class LocalBenchmark {
             return new Benchmark(
                             readKafkaTarget(
                                     cluster.requireKafka(),
-                                    cluster.readTopology().access()),
+                                    cluster.readAccess()),
                             client,
                             processes,
                             describeTopology(cluster.readTopology()))

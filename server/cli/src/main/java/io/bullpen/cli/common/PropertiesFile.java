@@ -1,5 +1,9 @@
 package io.bullpen.cli.common;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
+import java.io.Writer;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -8,7 +12,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads files in the format of {@link Properties}, as UTF-8. */
+/** Reads and writes files in the format of {@link Properties}, as UTF-8. */
 public final class PropertiesFile {
     private PropertiesFile() {}
 
@@ -21,5 +25,18 @@ public final class PropertiesFile {
             properties.forEach((name, value) -> values.put(name.toString(), value.toString()));
         }
         return values;
+    }
+
+    /** Replaces {@code file} atomically by one that only its owner can read. */
+    public static void writePrivateProperties(Path file, Map<String, String> values) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(temporaryFile);
+        Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Properties properties = new Properties();
+        properties.putAll(values);
+        try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
+            properties.store(writer, null);
+        }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -1,5 +1,8 @@
 package io.bullpen.cli.local;
 
+import java.util.Objects;
+import io.bullpen.security.BrokerLogin;
+import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.console.HealthReport;
 import io.bullpen.security.Credentials;
@@ -15,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * What the nodes of a local cluster, and the commands that use it, need to connect. The paths are absolute.
  *
  * @param kafkaConfig a file of Kafka client properties
+ * @param tableAccess the value of the nodes' {@code --table-access}
  */
 public record ClusterAccess(
-        String prefix, @Nullable Path kafkaConfig, @Nullable Path credentialsDirectory) {
-    public static final ClusterAccess DEFAULT = new ClusterAccess(Namespace.DEFAULT.prefix(), null, null);
+        String prefix, @Nullable Path kafkaConfig, @Nullable Path credentialsDirectory, @Nullable String tableAccess) {
+    public static final ClusterAccess DEFAULT = new ClusterAccess(Namespace.DEFAULT.prefix(), null, null, null);
 
     public ClusterAccess {
         kafkaConfig = kafkaConfig == null ? null : kafkaConfig.toAbsolutePath().normalize();
@@ -33,7 +37,7 @@ public record ClusterAccess(
         return new ClusterAccess(
                 newPrefix != null ? newPrefix : prefix,
                 newKafkaConfig != null ? newKafkaConfig : kafkaConfig,
-                newCredentialsDirectory != null ? newCredentialsDirectory : credentialsDirectory);
+                newCredentialsDirectory != null ? newCredentialsDirectory : credentialsDirectory, tableAccess);
     }
 
     /** Returns the options of a coordinator or a worker, by name. */
@@ -45,7 +49,17 @@ public record ClusterAccess(
         if (credentialsDirectory != null) {
             options.put("credentials", credentialsDirectory);
         }
+        if (tableAccess != null) {
+            options.put("table-access", tableAccess);
+        }
         return options;
+    }
+
+    /** Returns the properties of {@code kafkaConfig}, with the login for secured bundled brokers. */
+    Map<String, String> listBrokerLoginProperties() throws IOException {
+        Map<String, String> properties = PropertiesFile.readProperties(kafkaConfig);
+        properties.putAll(new BrokerLogin(Objects.requireNonNull(readCredentials())).listClientProperties());
+        return properties;
     }
 
     String formatSqlUrl(LocalNode coordinator) {

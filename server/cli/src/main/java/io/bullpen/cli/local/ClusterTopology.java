@@ -91,6 +91,14 @@ public record ClusterTopology(
                 access);
     }
 
+    ClusterTopology withAccess(ClusterAccess newAccess) {
+        return new ClusterTopology(workerCount, coordinatorCount, brokerCount, externalKafka, basePort, threadCount, workerHeap, sync, pinWorkers, newAccess);
+    }
+
+    boolean hasSecuredBrokers() {
+        return brokerCount > 0 && access.credentialsDirectory() != null;
+    }
+
     static String formatAddresses(List<LocalNode> brokers) {
         return brokers.stream()
                 .map(node -> LocalNode.HOST + ":" + node.getClientPort())

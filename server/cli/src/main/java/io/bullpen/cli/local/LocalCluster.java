@@ -1,5 +1,6 @@
 package io.bullpen.cli.local;
 
+import io.bullpen.cli.common.PropertiesFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.console.HealthReport;
@@ -29,10 +30,12 @@ public final class LocalCluster {
 
     private final Path directory;
     private final Path topologyFile;
+    private final Path brokerLoginFile;
 
     public LocalCluster(Path directory) {
         this.directory = directory.toAbsolutePath().normalize();
         topologyFile = this.directory.resolve("cluster.json");
+        brokerLoginFile = this.directory.resolve("broker-login.properties");
     }
 
     /** Returns the topology of the latest start, if there was one. */
@@ -51,11 +54,16 @@ public final class LocalCluster {
             Optional<ClusterTopology> stored = findTopology();
             ClusterTopology previous = stored.orElse(topology);
             validateChange(previous, topology);
+            if (topology.hasSecuredBrokers()) {
+                // If the credentials are invalid, the directory is left as after any other failed start.
+                restoreTopology(stored, topology);
+                PropertiesFile.writePrivateProperties(brokerLoginFile, topology.access().listBrokerLoginProperties());
+            }
             List<NodeProcess> removed = new ArrayList<>(listProcesses(previous, Role.values()));
             removed.removeAll(listProcesses(topology, Role.values()));
             NodeProcess.stopAll(removed, STOP_TIMEOUT);
             writeTopology(topology);
-            new ClusterStartup(topology, lifetime, () -> restoreTopology(stored, topology))
+            new ClusterStartup(topology.withAccess(resolveAccess(topology)), lifetime, () -> restoreTopology(stored, topology))
                     .startNodes(List.of(
                             listProcesses(topology, Role.BROKER),
                             listProcesses(topology, Role.COORDINATOR, Role.WORKER)));
@@ -107,6 +115,15 @@ public final class LocalCluster {
         return topology.externalKafka() != null
                 ? topology.externalKafka()
                 : ClusterTopology.formatAddresses(requireServingNodes(topology, Role.BROKER));
+    }
+
+    /** Returns the access of the latest start, with the login for bundled brokers that require one. */
+    public ClusterAccess readAccess() throws IOException {
+        return resolveAccess(readTopology());
+    }
+
+    private ClusterAccess resolveAccess(ClusterTopology topology) {
+        return topology.access().withOverrides(null, topology.hasSecuredBrokers() ? brokerLoginFile : null, null);
     }
 
     /** Stops all nodes. Only brokers hold data, so only they are given time to shut down. */
@@ -167,7 +184,7 @@ public final class LocalCluster {
                         || !previous.access().equals(next.access())
                         || !previous.resolveKafka().equals(next.resolveKafka()))) {
             throw new CommandException(
-                    "--base-port, --kafka, --kafka-config, --prefix and --credentials cannot change while nodes run;"
+                    "--base-port, --kafka, --kafka-config, --prefix, --table-access and --credentials cannot change while nodes run;"
                             + " run 'bullpen cluster stop' first");
         }
     }

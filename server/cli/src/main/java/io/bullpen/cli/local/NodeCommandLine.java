@@ -48,6 +48,8 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         if (node.role() != Role.BROKER) {
             options.putAll(topology.access().listNodeOptions());
             options.putAll(Map.of("id", node.getId(), "port", node.getPeerPort(), "kafka", topology.resolveKafka()));
+        } else if (topology.access().credentialsDirectory() != null) {
+            options.put("local-credentials", topology.access().credentialsDirectory());
         }
         List<String> arguments = new ArrayList<>(List.of(node.role().getCommandName()));
         options.forEach((name, value) -> arguments.add("--" + name + "=" + value));

@@ -1,5 +1,6 @@
 package io.bullpen.cli.local;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.Installation;
 import java.io.IOException;
@@ -28,6 +29,9 @@ record NodeProcess(LocalNode node, Path directory) {
 
     void startProcess(ClusterTopology topology, LocalCluster.Lifetime lifetime) throws IOException {
         Files.createDirectories(directory);
+        if (topology.access().credentialsDirectory() != null) {
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        }
         Files.deleteIfExists(getReadyFile());
         NodeCommandLine commandLine = new NodeCommandLine(topology, node);
         String token = "-D" + Installation.LOCAL_NODE_PROPERTY + "=" + UUID.randomUUID() + formatDirectoryKey();

@@ -1,5 +1,9 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.cli.common.CommandException;
+import io.bullpen.broker.BrokerProperties;
+import io.bullpen.security.Credentials;
+import io.bullpen.security.BrokerLogin;
 import io.bullpen.broker.Broker;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.cli.common.PropertiesFile;
@@ -60,12 +64,19 @@ public final class BrokerCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Listen beyond loopback without authentication and TLS.")
     private boolean insecure;
 
+    /** Set by a local cluster. It is not {@code --credentials}, which a configuration that all nodes share would set. */
+    @Option(names = "--local-credentials", paramLabel = "DIRECTORY", hidden = true, description = "Admit only the holders of these credentials.")
+    private @Nullable Path credentialsDirectory;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         String host = lifecycle.getHost();
         List<String> voters = Objects.requireNonNullElse(quorum, List.of(id + "@" + host + ":" + controllerPort));
         Map<String, String> overrides = new TreeMap<>(PropertiesFile.readProperties(propertiesFile));
         overrides.putAll(Objects.requireNonNullElse(properties, Map.of()));
+        if (credentialsDirectory != null) {
+            overrides.putAll(new BrokerLogin(Credentials.readDirectory(credentialsDirectory)).listBrokerProperties());
+        }
         BrokerSettings settings = new BrokerSettings(
                 id,
                 dataDirectory,
@@ -75,12 +86,24 @@ public final class BrokerCommand implements Callable<Integer> {
                 voters,
                 Objects.requireNonNullElse(sync, BrokerSettings.isSyncNeeded(voters)),
                 overrides);
-        if (!insecure && !settings.isSecured()) {
-            lifecycle.checkLoopback(
-                    "map every listener to SASL_SSL in listener.security.protocol.map, or pass --insecure");
+        if (!insecure) {
+            checkListeners(settings);
         }
         lifecycle.prepareProcess(port, controllerPort);
         Broker broker = Broker.start(settings);
         return lifecycle.runUntilSignal("broker %d on %s".formatted(id, settings.getAddress()), broker::close);
+    }
+
+    private void checkListeners(BrokerSettings settings) throws IOException {
+        String correction = "map every listener to SASL_SSL in listener.security.protocol.map, or pass --insecure";
+        if (!settings.isSecured()) {
+            lifecycle.checkLoopback(correction);
+        }
+        // A property can replace the address or the authentication of a listener.
+        List<String> openListeners = BrokerProperties.listOpenListeners(settings);
+        if (!openListeners.isEmpty()) {
+            throw new CommandException("listener %s is not on a loopback address, so it needs authentication and TLS; %s"
+                    .formatted(openListeners.getFirst(), correction));
+        }
     }
 }

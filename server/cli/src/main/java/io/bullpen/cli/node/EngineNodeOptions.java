@@ -1,5 +1,6 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.kafka.TableAccess;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.ThreadScheduler;
@@ -34,6 +35,9 @@ final class EngineNodeOptions {
             description = "The result of 'bullpen credentials'. Enables TLS and passwords; required beyond loopback.")
     private @Nullable Path credentialsDirectory;
 
+    @Option(names = "--table-access", paramLabel = "LIST", description = "With --credentials, the addresses, files and variables that table options may name.")
+    private @Nullable String tableAccess;
+
     int getPort() {
         return port;
     }
@@ -64,10 +68,11 @@ final class EngineNodeOptions {
     NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials)
             throws IOException, InterruptedException {
         Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
+        TableAccess access = credentials == null ? TableAccess.UNRESTRICTED : TableAccess.parseList(Objects.requireNonNullElse(tableAccess, ""));
         return new NodeEnvironment(
                 new ThreadScheduler("control"),
                 transport,
-                kafka.connectRoutingLog(),
+                kafka.connectLog(access).withRemoteTopics(),
                 kafka.getNamespace(),
                 NodeLifecycle::exitOnFailure);
     }

@@ -1,5 +1,6 @@
 package io.bullpen.cli.option;
 
+import io.bullpen.kafka.TableAccess;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.PropertiesFile;
@@ -66,10 +67,14 @@ public final class KafkaOptions {
 
     /** Returns a log service whose brokers have answered. */
     public KafkaLogService connectLog() throws IOException, InterruptedException {
+        return connectLog(TableAccess.UNRESTRICTED);
+    }
+
+    public KafkaLogService connectLog(TableAccess tableAccess) throws IOException, InterruptedException {
         String servers = bootstrapServers != null
                 ? bootstrapServers
                 : directory.openCluster().requireKafka();
-        KafkaLogService log = createLog(servers, readProperties());
+        KafkaLogService log = createLog(servers, readProperties(), tableAccess);
         try {
             awaitAnswer(log);
             return log;
@@ -100,9 +105,9 @@ public final class KafkaOptions {
         throw new TimeoutException();
     }
 
-    private KafkaLogService createLog(String servers, Map<String, String> properties) {
+    private KafkaLogService createLog(String servers, Map<String, String> properties, TableAccess tableAccess) {
         try {
-            return new KafkaLogService(servers, properties);
+            return new KafkaLogService(servers, properties, tableAccess);
         } catch (RuntimeException failure) {
             throw createConnectionError(servers, failure);
         }
@@ -132,7 +137,7 @@ public final class KafkaOptions {
     private ClusterAccess resolveAccess() throws IOException {
         ClusterAccess base = bootstrapServers != null
                 ? ClusterAccess.DEFAULT
-                : directory.openCluster().readTopology().access();
+                : directory.openCluster().readAccess();
         return base.withOverrides(prefix, propertiesFile, null);
     }
 }
