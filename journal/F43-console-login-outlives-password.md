@@ -11,3 +11,5 @@ A `POST /api/sql` whose password was being checked while `ALTER USER` committed 
 The guard now reads the verifier before the check. It compares it again after the check and the throttle's delay, which covers the
 `GET` requests too, and `SqlEndpoint` compares it once more after the session is open. No verifier text ever recurs, so equal
 texts mean that there was no change in between. The SQL port opens its session before it authenticates, and was not affected.
+
+The script passes: no session survived in 5 rounds.

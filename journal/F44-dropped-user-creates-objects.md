@@ -12,3 +12,5 @@ The session checked the user before the statement queue, and only some statement
 requires that the users are those against which the statement was checked, so the fix does not depend on the queue being serial.
 The `PURGE` of a `DROP` is a second statement, up to 30 s later. It had no check at all, and now needs the query's owner or an administrator.
 `APPLY` passes each change through the same queue. There is no measurable cost.
+
+The script passes: nothing was created in 3 rounds.

@@ -76,6 +76,10 @@ public final class SqlScript {
         return complete;
     }
 
+    public static long countTokens(String script) {
+        return streamTokens(script).count();
+    }
+
     /** Returns the highest n of the placeholders {@code $n}, or 0 if there is none. */
     public static int countParameters(String script) {
         return findParameters(script).stream()

@@ -1,5 +1,6 @@
 package io.bullpen.sql;
 
+import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
 import java.util.Arrays;
@@ -29,7 +30,10 @@ public final class StatementParser {
 
     /** Parses {@code text}, which may end with a semicolon. */
     public static Statement parseStatement(SqlText text) {
-        TokenCursor cursor = new TokenCursor(text.text(), text.offset());
+        // APPLY carries whole files. The limit applies to each statement in them.
+        TokenCursor cursor = new Lexer(text.text(), 0).readToken().matches("apply")
+                ? new TokenCursor(text.text(), text.offset(), Integer.MAX_VALUE)
+                : new TokenCursor(text.text(), text.offset());
         Statement statement = new StatementParser(cursor).readStatement();
         if (!cursor.isAtEnd()) {
             throw cursor.createSyntaxError("the end of the statement");

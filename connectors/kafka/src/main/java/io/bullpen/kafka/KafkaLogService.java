@@ -118,7 +118,11 @@ public final class KafkaLogService implements LogService {
         this(bootstrapServers, clientProperties, TableAccess.UNRESTRICTED, retryPolicy);
     }
 
-    private KafkaLogService(String bootstrapServers, Map<String, String> clientProperties, TableAccess tableAccess, @Nullable RetryPolicy retryPolicy) {
+    private KafkaLogService(
+            String bootstrapServers,
+            Map<String, String> clientProperties,
+            TableAccess tableAccess,
+            @Nullable RetryPolicy retryPolicy) {
         this.tableAccess = tableAccess;
         registryTransport = new HttpRegistryTransport(SECRET_PROVIDERS, tableAccess);
         this.bootstrapServers = bootstrapServers;

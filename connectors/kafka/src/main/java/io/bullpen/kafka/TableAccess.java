@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.LogException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.config.ConfigTransformer;
 import org.jspecify.annotations.Nullable;
-import io.bullpen.environment.log.LogException;
 
 /**
  * The addresses, files, variables and plug-ins that a table's options may make this process use. Without that limit, a
@@ -21,8 +21,10 @@ public record TableAccess(@Nullable List<String> entries) {
     public static final TableAccess UNRESTRICTED = new TableAccess(null);
 
     private static final Pattern SINGLE_REFERENCE = Pattern.compile("\\$\\{(env:\\w+|file:[^:},]+:[\\w.-]+)}");
-    private static final Pattern URL_FORMAT = Pattern.compile("https?://(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?<port>:[0-9]+)?(/.*)?");
-    private static final Pattern PLUGIN_PROPERTY = Pattern.compile(".*\\.(class|cmd)|metric\\.reporters|security\\.providers");
+    private static final Pattern URL_FORMAT =
+            Pattern.compile("https?://(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?<port>:[0-9]+)?(/.*)?");
+    private static final Pattern PLUGIN_PROPERTY =
+            Pattern.compile(".*\\.(class|cmd)|metric\\.reporters|security\\.providers");
 
     /** Parses comma-separated entries. */
     public static TableAccess parseList(String list) {
@@ -71,7 +73,9 @@ public record TableAccess(@Nullable List<String> entries) {
     /** Refuses {@code ..}, which after a symbolic link can leave a directory that the normalized path stays in. */
     private void checkFile(String file) {
         if (entries != null
-                && (!file.startsWith("/") || file.contains("/../") || entries.stream().noneMatch(Path.of(file)::startsWith))) {
+                && (!file.startsWith("/")
+                        || file.contains("/../")
+                        || entries.stream().noneMatch(Path.of(file)::startsWith))) {
             throw createRefusal("file", file);
         }
     }
@@ -91,6 +95,9 @@ public record TableAccess(@Nullable List<String> entries) {
     }
 
     private static List<String> splitList(String list) {
-        return Arrays.stream(list.split(",", -1)).map(String::strip).filter(entry -> !entry.isEmpty()).toList();
+        return Arrays.stream(list.split(",", -1))
+                .map(String::strip)
+                .filter(entry -> !entry.isEmpty())
+                .toList();
     }
 }

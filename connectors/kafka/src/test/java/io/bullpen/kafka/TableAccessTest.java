@@ -14,7 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TableAccessTest {
-    private final TableAccess access = TableAccess.parseList("feed.example:9093, login.example:443,/secrets,LOGIN,example.Handler");
+    private final TableAccess access =
+            TableAccess.parseList("feed.example:9093, login.example:443,/secrets,LOGIN,example.Handler");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -32,16 +33,21 @@ class TableAccessTest {
             """)
     void allowsOnlyListedResources(String name, String allowedValue, String refusedValue) {
         assertThatCode(() -> access.checkProperties(Map.of(name, allowedValue))).doesNotThrowAnyException();
-        assertThatThrownBy(() -> access.checkProperties(Map.of(name, refusedValue))).hasMessageContaining("--table-access");
-        assertThatCode(() -> TableAccess.UNRESTRICTED.checkProperties(Map.of(name, refusedValue))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> access.checkProperties(Map.of(name, refusedValue)))
+                .hasMessageContaining("--table-access");
+        assertThatCode(() -> TableAccess.UNRESTRICTED.checkProperties(Map.of(name, refusedValue)))
+                .doesNotThrowAnyException();
     }
 
     @Test
     void sendsNoRequestToUnlistedRegistry() throws IOException {
         try (ServerSocket registry = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            var request = new RegistryTransport.Request("http://localhost:" + registry.getLocalPort(), new TreeMap<>(), "/", null);
+            var request = new RegistryTransport.Request(
+                    "http://localhost:" + registry.getLocalPort(), new TreeMap<>(), "/", null);
 
-            assertThatThrownBy(() -> new HttpRegistryTransport(Map.of(), access).sendRequest(request).join())
+            assertThatThrownBy(() -> new HttpRegistryTransport(Map.of(), access)
+                            .sendRequest(request)
+                            .join())
                     .hasMessageContaining("--table-access");
         }
     }

@@ -1,9 +1,5 @@
 package io.bullpen.cli;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import org.assertj.core.api.AutoCloseableSoftAssertions;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.net.ServerSocket;
 import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
@@ -15,18 +11,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.Polling;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs secured node processes against secured brokers, with only the Kafka permissions that are documented. */
 class SecuredClusterTest {
@@ -50,40 +50,47 @@ class SecuredClusterTest {
 
     /** The port is in use, so the broker cannot start even if it accepts the settings. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "",
-        "listener.security.protocol.map=PLAINTEXT:SSL,CONTROLLER:SSL\nssl.client.auth=required\nlistener.name.plaintext.ssl.client.auth=none"
-    })
+    @ValueSource(
+            strings = {
+                "",
+                "listener.security.protocol.map=PLAINTEXT:SSL,CONTROLLER:SSL\nssl.client.auth=required\nlistener.name.plaintext.ssl.client.auth=none"
+            })
     void refusesOpenBrokerListenerInProperties(String properties) throws IOException {
         try (ServerSocket socket = ProcessCluster.bindPort(0)) {
-            Path file = Files.writeString(directory.resolve("broker.properties"), """
+            Path file = Files.writeString(
+                    directory.resolve("broker.properties"), """
                     listeners=PLAINTEXT://:%1$d,CONTROLLER://127.0.0.1:0
                     advertised.listeners=PLAINTEXT://127.0.0.1:%1$d
                     inter.broker.listener.name=PLAINTEXT
                     %2$s""".formatted(socket.getLocalPort(), properties));
 
-            CommandResult.runOnCluster(directory, "broker --port %d --broker-config %s".formatted(socket.getLocalPort(), file))
+            CommandResult.runOnCluster(
+                            directory, "broker --port %d --broker-config %s".formatted(socket.getLocalPort(), file))
                     .assertFailure("listener PLAINTEXT", "--insecure");
         }
     }
 
     @Test
     void securesBundledBrokerAndRestrictsTables() throws Exception {
-        String start = "cluster start --workers 1 --threads 1 --worker-heap 512m --no-sync --base-port %d --credentials %s"
-                .formatted(ProcessCluster.findBasePort(), createCredentials("credentials"));
+        String start =
+                "cluster start --workers 1 --threads 1 --worker-heap 512m --no-sync --base-port %d --credentials %s"
+                        .formatted(ProcessCluster.findBasePort(), createCredentials("credentials"));
         try (var softly = new AutoCloseableSoftAssertions()) {
             cluster.runCommand(start);
             String kafka = cluster.readStatus().kafka();
             cluster.runCommand("generate --format json --workload ../../workloads" + FEED_OPTIONS);
 
-            softly.assertThat(CommandResult.runCommand("verify", "--kafka", kafka, "--kafka-timeout", "3s").errors())
+            softly.assertThat(CommandResult.runCommand("verify", "--kafka", kafka, "--kafka-timeout", "3s")
+                            .errors())
                     .contains("cannot use Kafka");
-            softly.assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(cluster.directory().resolve("broker-1"))))
+            softly.assertThat(PosixFilePermissions.toString(
+                            Files.getPosixFilePermissions(cluster.directory().resolve("broker-1"))))
                     .isEqualTo("rwx------");
             softly.assertThat(CommandResult.runOnCluster(cluster.directory(), "sql -c", """
                     CREATE TABLE feed (trade_time TIMESTAMP(6) NOT NULL, WATERMARK FOR trade_time AS trade_time)
                     WITH ('topic' = 'trades', 'format' = 'json', 'properties.bootstrap.servers' = '%s')
-                    """.formatted(kafka)).errors())
+                    """.formatted(kafka))
+                            .errors())
                     .contains("--table-access");
         } finally {
             cluster.killNodes();
@@ -92,16 +99,23 @@ class SecuredClusterTest {
 
     @Test
     void runsMainJobAndRefusesUnauthorizedAccess() throws Exception {
-        try (SecuredBroker broker = new SecuredBroker(directory.resolve("home")); SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
+        try (SecuredBroker broker = new SecuredBroker(directory.resolve("home"));
+                SecuredBroker feed = new SecuredBroker(directory.resolve("feed"))) {
             try {
-                startWithDocumentedPermissions(broker, String.join(",", feed.getAddress(), directory.resolve("feed").toString(), "UNSET_LOGIN"));
+                startWithDocumentedPermissions(
+                        broker,
+                        String.join(
+                                ",",
+                                feed.getAddress(),
+                                directory.resolve("feed").toString(),
+                                "UNSET_LOGIN"));
                 assertThat(cluster.runCommand(
                                 "bench --workload ../../workloads --queries standard.sql --json" + FEED_OPTIONS))
                         .containsPattern("\"equals_reference\" ?: ?true");
                 checkUsers();
                 checkUnknownNodeIsRefused(broker);
                 checkTableOnReadOnlyCluster(feed);
- checkChosenResultTopic(broker);
+                checkChosenResultTopic(broker);
             } finally {
                 cluster.killNodes();
             }
@@ -125,7 +139,8 @@ class SecuredClusterTest {
                 .assertFailure("retention.ms=-1", "staging.catalog", "--unsafe-topics keep");
 
         broker.setRetention("staging.catalog", "-1");
-        assertThat(cluster.runCommand(start + " --workers 2 --table-access " + tableAccess)).contains("https://");
+        assertThat(cluster.runCommand(start + " --workers 2 --table-access " + tableAccess))
+                .contains("https://");
     }
 
     private void checkUsers() throws Exception {
@@ -171,32 +186,33 @@ class SecuredClusterTest {
 
     /** Both clusters have a topic {@code trades}, but only this one has JSON records. */
     private void checkTableOnReadOnlyCluster(SecuredBroker feed) throws Exception {
-            cluster.runCommand(
-                    "generate --format json --workload ../../workloads" + FEED_OPTIONS + feed.formatOptions("admin"));
-            String create = formatRemoteTable(
-                    feed, "${file:%s:sasl.jaas.config}".formatted(feed.writeClientProperties("engine")));
-            CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "literal"))
-                    .assertFailure("is a secret");
-            CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "${env:UNSET_LOGIN}"))
-                    .assertFailure("UNSET_LOGIN", "every node");
-            CommandResult.runOnCluster(cluster.directory(), "sql -c", create).assertFailure("authorization failed");
+        cluster.runCommand(
+                "generate --format json --workload ../../workloads" + FEED_OPTIONS + feed.formatOptions("admin"));
+        String create =
+                formatRemoteTable(feed, "${file:%s:sasl.jaas.config}".formatted(feed.writeClientProperties("engine")));
+        CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "literal"))
+                .assertFailure("is a secret");
+        CommandResult.runOnCluster(cluster.directory(), "sql -c", formatRemoteTable(feed, "${env:UNSET_LOGIN}"))
+                .assertFailure("UNSET_LOGIN", "every node");
+        CommandResult.runOnCluster(cluster.directory(), "sql -c", create).assertFailure("authorization failed");
 
-            feed.grantOperations(TOPIC, "trades", READ, DESCRIBE_CONFIGS);
-            cluster.runCommand(
-                    "sql -c", create, "-c", "CREATE QUERY copied WITH ('start' = 'earliest') AS SELECT * FROM feed");
-            assertThat(cluster.runCommand("verify --query copied")).contains("equals the reference");
-            assertThat(cluster.runCommand("sql -c", "SELECT symbol FROM feed LIMIT 3"))
-                    .contains("3 rows");
-            assertThat(cluster.runCommand("sql -c", "SHOW TABLES; DESCRIBE feed")
-                            + readLog("coordinator-1")
-                            + readLog("worker-1"))
-                    .contains(feed.getAddress())
-                    .doesNotContain(SecuredBroker.PASSWORD);
+        feed.grantOperations(TOPIC, "trades", READ, DESCRIBE_CONFIGS);
+        cluster.runCommand(
+                "sql -c", create, "-c", "CREATE QUERY copied WITH ('start' = 'earliest') AS SELECT * FROM feed");
+        assertThat(cluster.runCommand("verify --query copied")).contains("equals the reference");
+        assertThat(cluster.runCommand("sql -c", "SELECT symbol FROM feed LIMIT 3"))
+                .contains("3 rows");
+        assertThat(cluster.runCommand("sql -c", "SHOW TABLES; DESCRIBE feed")
+                        + readLog("coordinator-1")
+                        + readLog("worker-1"))
+                .contains(feed.getAddress())
+                .doesNotContain(SecuredBroker.PASSWORD);
     }
 
     private void checkChosenResultTopic(SecuredBroker broker) throws Exception {
         broker.grantOperations(TOPIC, "chosen", CREATE, DESCRIBE_CONFIGS, READ, WRITE);
-        cluster.runCommand("sql -c", "CREATE QUERY chosen WITH ('start' = 'earliest', 'topic' = 'chosen')" + SELECT_SQL);
+        cluster.runCommand(
+                "sql -c", "CREATE QUERY chosen WITH ('start' = 'earliest', 'topic' = 'chosen')" + SELECT_SQL);
         assertThat(cluster.runCommand("verify --query chosen")).contains("equals the reference");
     }
 

@@ -11,6 +11,7 @@ import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
+import io.bullpen.session.StatementMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -64,7 +65,9 @@ final class ScriptResponse implements AutoCloseable {
     }
 
     void runScript(String sql) {
-        try {
+        try (StatementMemory memory = new StatementMemory()) {
+            memory.reserveBytes(
+                    this, StatementMemory.estimateTokenBytes(sql) + StatementMemory.BYTES_PER_CHARACTER * sql.length());
             for (Command command : session.parseCommands(sql)) {
                 cancellation.runCancellable(
                         session.getStatementTimeout(),

@@ -24,7 +24,7 @@ final class ClientConnection implements Runnable {
     private final SqlService service;
     private final CancelRegistry cancelRegistry;
     private final @Nullable Authenticator authenticator;
-    private final FrameDecoder decoder = new FrameDecoder();
+    private final FrameDecoder decoder;
     private boolean forwarded;
 
     /** Installs the handlers of the socket, on its event loop. */
@@ -34,6 +34,7 @@ final class ClientConnection implements Runnable {
             CancelRegistry cancelRegistry,
             @Nullable Authenticator authenticator) {
         this.channel = channel;
+        this.decoder = new FrameDecoder(channel.getMemory());
         this.handshake = new Handshake(channel);
         this.service = service;
         this.cancelRegistry = cancelRegistry;
@@ -58,6 +59,7 @@ final class ClientConnection implements Runnable {
             // No client remains to receive an error.
         } finally {
             handshakeTimeout.cancel(false);
+            channel.getMemory().close();
             if (!forwarded) {
                 channel.flushAndClose();
             }

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** The data transfer of {@code COPY}, in both directions. */
 final class CopyProtocol {
+    /** Identifies the memory of received data, which the caller releases after the statement. */
+    static final Object RESERVATION_KEY = new Object();
+
     private static final int MAX_INPUT_BYTES = 32 << 20;
 
     private CopyProtocol() {}
@@ -18,8 +21,14 @@ final class CopyProtocol {
         ByteArrayOutputStream data = new ByteArrayOutputStream();
         while (data.size() <= MAX_INPUT_BYTES) {
             FrontendMessage message = channel.readMessage();
+            channel.getMemory().releaseBytes(message.getReservationKey());
+            message.checkAccepted();
             switch (message.getType()) {
-                case 'd' -> data.writeBytes(message.getBody());
+                case 'd' -> {
+                    // The buffer doubles as it grows, and is copied at the end.
+                    channel.getMemory().reserveIfLarge(RESERVATION_KEY, 3L * (data.size() + message.getBody().length));
+                    data.writeBytes(message.getBody());
+                }
                 case 'c' -> {
                     return copy.loader().loadData(data.toByteArray());
                 }

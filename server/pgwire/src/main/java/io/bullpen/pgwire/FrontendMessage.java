@@ -19,11 +19,35 @@ final class FrontendMessage {
     private final char type;
     private final byte[] body;
     private final ByteBuffer buffer;
+    private final Object reservationKey;
+    private @Nullable QueryException refusal;
 
     FrontendMessage(char type, byte[] body) {
+        this(type, body, new Object());
+    }
+
+    FrontendMessage(char type, byte[] body, Object reservationKey) {
+        this.reservationKey = reservationKey;
         this.type = type;
         this.body = body;
         this.buffer = ByteBuffer.wrap(body);
+    }
+
+    /** Returns a message whose body was discarded for lack of memory. */
+    static FrontendMessage ofRefused(char type, QueryException refusal) {
+        FrontendMessage message = new FrontendMessage(type, new byte[0], refusal);
+        message.refusal = refusal;
+        return message;
+    }
+
+    void checkAccepted() {
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
+    Object getReservationKey() {
+        return reservationKey;
     }
 
     static String decodeUtf8(byte[] bytes) {
@@ -72,7 +96,9 @@ final class FrontendMessage {
         while (readByte() != 0) {
             length++;
         }
-        return decodeUtf8(Arrays.copyOfRange(body, start, start + length));
+        // The strict decoder needs three more copies, so it runs only if a byte may have been replaced.
+        String text = new String(body, start, length, StandardCharsets.UTF_8);
+        return text.indexOf('\uFFFD') < 0 ? text : decodeUtf8(Arrays.copyOfRange(body, start, start + length));
     }
 
     /** Reads a length-prefixed value; length -1 is SQL NULL. */

@@ -2,6 +2,7 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.session.Cancellation;
+import io.bullpen.session.StatementMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,6 +27,7 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     private final Channel socket;
     private final Cancellation cancellation = new Cancellation();
+    private final StatementMemory memory = new StatementMemory();
     private ByteBuf output = Unpooled.buffer();
 
     // Guarded by this.
@@ -39,6 +41,10 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     Channel getSocket() {
         return socket;
+    }
+
+    StatementMemory getMemory() {
+        return memory;
     }
 
     Cancellation getCancellation() {

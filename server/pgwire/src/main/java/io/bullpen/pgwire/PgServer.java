@@ -99,6 +99,7 @@ public final class PgServer implements AutoCloseable {
                 channel.write(BackendMessage.ofFatalError(new QueryException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "the coordinator has %d SQL connections; close some first".formatted(MAX_CONNECTIONS))));
+                channel.getMemory().close();
                 channel.flushAndClose();
                 return;
             }

@@ -73,6 +73,8 @@ final class Portal implements AutoCloseable {
             return BackendMessage.EMPTY_QUERY_RESPONSE;
         }
         if (result == null) {
+            // The responses to a script's earlier statements would otherwise accumulate while the client does not read.
+            channel.awaitCapacity();
             result = action.execute();
         }
         return switch (result) {

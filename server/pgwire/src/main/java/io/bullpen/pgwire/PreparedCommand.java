@@ -7,6 +7,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.SqlSession;
+import io.bullpen.session.StatementMemory;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class PreparedCommand {
     private final SqlSession session;
     private final SqlTemplate template;
     private final boolean mayReturnRows;
+    private final long tokenBytes;
     private final List<BoundParameter> parameters = new ArrayList<>();
 
     /** The columns that the client may have received. It decodes the rows of every later execution by them. */
@@ -38,7 +41,8 @@ final class PreparedCommand {
     /** The names and types of the columns with the sample values, which change only with the catalog. */
     private @Nullable List<String> signature;
 
-    PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes) {
+    PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes, long tokenBytes) {
+        this.tokenBytes = tokenBytes;
         this.session = session;
         Token keyword = new Lexer(sql, 0).readToken();
         this.mayReturnRows = ROWLESS_KEYWORDS.stream().noneMatch(keyword::matches);
@@ -50,6 +54,15 @@ final class PreparedCommand {
                     index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT));
         }
         this.template = new SqlTemplate(sql, getParameterTypes());
+    }
+
+    /** Returns the memory that each parse of the statement needs. */
+    long getTokenBytes() {
+        return tokenBytes;
+    }
+
+    long estimateRetainedBytes() {
+        return template.estimateRetainedBytes();
     }
 
     List<WireType> getParameterTypes() {
@@ -91,9 +104,10 @@ final class PreparedCommand {
         signature = current;
     }
 
-    /** Creates a portal from the parameter formats, values and result formats of a Bind message. */
-    Portal bindPortal(FrontendMessage message) {
+    /** Creates a portal from the parameter formats, values and result formats of a Bind message, once {@code reservation} has accepted its bytes. */
+    Portal bindPortal(FrontendMessage message, LongConsumer reservation) {
         List<String> literals = readLiterals(message);
+        reservation.accept(tokenBytes + StatementMemory.BYTES_PER_CHARACTER * template.computeBoundLength(literals));
         FormatCodes resultFormats = FormatCodes.read(message);
         UnaryOperator<QueryException> errorMapper = error -> template.relocateError(error, literals);
         try {

@@ -6,6 +6,7 @@ import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
 import io.bullpen.session.Result;
 import io.bullpen.session.SqlSession;
+import io.bullpen.session.StatementMemory;
 import io.bullpen.session.value.WireType;
 import java.util.HashMap;
 import java.util.List;
@@ -22,12 +23,16 @@ final class QueryProtocol implements AutoCloseable {
     private static final String STATEMENT = "prepared statement";
     private static final String PORTAL = "portal";
 
+    /** Identifies the memory of the tokens that the current message needs. */
+    private static final Object TOKENS_KEY = new Object();
+
     /** Closing after a loss of leadership makes a connection pool reconnect, which reaches the new leader. */
     private static final Set<SqlState> FATAL_STATES = Set.of(
             SqlState.PROTOCOL_VIOLATION, SqlState.CANNOT_CONNECT_NOW, SqlState.INVALID_AUTHORIZATION_SPECIFICATION);
 
     private final MessageChannel channel;
     private final SqlSession session;
+    private final StatementMemory memory;
     private final Map<String, PreparedCommand> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
     private final Map<String, String> reportedSettings = new HashMap<>();
@@ -36,6 +41,7 @@ final class QueryProtocol implements AutoCloseable {
     QueryProtocol(MessageChannel channel, SqlSession session) {
         this.channel = channel;
         this.session = session;
+        this.memory = channel.getMemory();
     }
 
     /** Returns when the client sends Terminate, and throws the errors that end a connection. */
@@ -48,6 +54,8 @@ final class QueryProtocol implements AutoCloseable {
             if (!skippingUntilSync) {
                 handleMessage(message);
             }
+            List.of(message.getReservationKey(), TOKENS_KEY, CopyProtocol.RESERVATION_KEY)
+                    .forEach(memory::releaseBytes);
             if (endsRequest) {
                 reportReady();
             }
@@ -64,6 +72,9 @@ final class QueryProtocol implements AutoCloseable {
     private void handleMessage(FrontendMessage message) {
         try {
             session.checkAuthorization();
+            if (message.getType() != 'd') {
+                message.checkAccepted();
+            }
             dispatchMessage(message);
         } catch (ConnectionClosedException e) {
             throw e;
@@ -99,6 +110,7 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void executeSimpleQuery(String sql) {
+        memory.reserveIfLarge(TOKENS_KEY, StatementMemory.estimateTokenBytes(sql));
         List<Command> commands = session.parseCommands(sql);
         if (commands.isEmpty()) {
             channel.write(BackendMessage.EMPTY_QUERY_RESPONSE);
@@ -120,7 +132,12 @@ final class QueryProtocol implements AutoCloseable {
         String sql = message.readString();
         List<WireType> types = message.readList(_ -> WireType.ofParameter(message.readInt()));
         checkCapacity(statements, STATEMENT, name);
-        statements.put(name, new PreparedCommand(session, sql, types));
+        long tokenBytes = StatementMemory.estimateTokenBytes(sql);
+        memory.reserveIfLarge(TOKENS_KEY, tokenBytes);
+        PreparedCommand statement = new PreparedCommand(session, sql, types, tokenBytes);
+        memory.reserveBytes(
+                List.of(STATEMENT, name), statement.estimateRetainedBytes() + (long) Character.BYTES * name.length());
+        statements.put(name, statement);
         channel.write(BackendMessage.PARSE_COMPLETE);
     }
 
@@ -129,7 +146,17 @@ final class QueryProtocol implements AutoCloseable {
         PreparedCommand statement = findObject(statements, STATEMENT, message.readString());
         checkCapacity(portals, PORTAL, name);
         closePortal(name);
-        portals.put(name, statement.bindPortal(message));
+        try {
+            portals.put(
+                    name,
+                    statement.bindPortal(
+                            message,
+                            byteCount -> memory.reserveBytes(
+                                    List.of(PORTAL, name), byteCount + (long) Character.BYTES * name.length())));
+        } catch (RuntimeException failure) {
+            closePortal(name);
+            throw failure;
+        }
         channel.write(BackendMessage.BIND_COMPLETE);
     }
 
@@ -137,6 +164,7 @@ final class QueryProtocol implements AutoCloseable {
         RowFormat format;
         if (message.readByte() == 'S') {
             PreparedCommand statement = findObject(statements, STATEMENT, message.readString());
+            memory.reserveIfLarge(TOKENS_KEY, statement.getTokenBytes());
             format = new RowFormat(statement.describeColumns(), FormatCodes.TEXT);
             channel.write(BackendMessage.ofParameterDescription(statement.getParameterTypes()));
         } else {
@@ -151,7 +179,7 @@ final class QueryProtocol implements AutoCloseable {
 
     private void closeObject(FrontendMessage message) {
         if (message.readByte() == 'S') {
-            statements.remove(message.readString());
+            closeStatement(message.readString());
         } else {
             closePortal(message.readString());
         }
@@ -159,7 +187,13 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void releaseStatements(Result.Deallocation request) {
-        statements.keySet().removeIf(name -> request.name() == null || name.equals(request.name()));
+        List<String> names = request.name() == null ? List.copyOf(statements.keySet()) : List.of(request.name());
+        names.forEach(this::closeStatement);
+    }
+
+    private void closeStatement(String name) {
+        statements.remove(name);
+        memory.releaseBytes(List.of(STATEMENT, name));
     }
 
     private void reportError(QueryException error) {
@@ -183,6 +217,7 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void closePortal(String name) {
+        memory.releaseBytes(List.of(PORTAL, name));
         Portal portal = portals.remove(name);
         if (portal != null) {
             portal.close();
@@ -190,8 +225,7 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void closePortals() {
-        portals.values().forEach(Portal::close);
-        portals.clear();
+        List.copyOf(portals.keySet()).forEach(this::closePortal);
     }
 
     private static void checkCapacity(Map<String, ?> objects, String kind, String name) {

@@ -2,6 +2,7 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.StatementMemory;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.Token;
@@ -26,11 +27,22 @@ final class SqlTemplate {
         this.parameterTypes = parameterTypes;
     }
 
-    String bindLiterals(List<String> literals) {
-        if (placeholders.stream()
+    long estimateRetainedBytes() {
+        return (long) Character.BYTES * sql.length()
+                + StatementMemory.BYTES_PER_TOKEN
+                        * (placeholders.size() + literalPlaceholders.size() + parameterTypes.size());
+    }
+
+    /** Returns an upper bound on the length of {@link #bindLiterals}. */
+    long computeBoundLength(List<String> literals) {
+        return sql.length()
+                + placeholders.stream()
                         .mapToLong(placeholder -> getBoundLength(placeholder, literals))
-                        .sum()
-                > MAX_BOUND_CHARS) {
+                        .sum();
+    }
+
+    String bindLiterals(List<String> literals) {
+        if (computeBoundLength(literals) > MAX_BOUND_CHARS) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the parameter values of the statement exceed %d characters".formatted(MAX_BOUND_CHARS));

@@ -8,6 +8,7 @@ import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.CredentialsGenerator;
 import io.bullpen.security.ScramExchange;
+import io.bullpen.session.StatementMemory;
 import io.bullpen.simulation.Fuzzer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -44,10 +45,11 @@ class ProtocolFuzzTest {
     @Test
     void splitsOrRejectsMutatedStreams() throws Exception {
         new Fuzzer(3_000, 16 << 20).runTarget(List.of(encodeSession(STARTUP, MESSAGES)), input -> {
-            FrameDecoder decoder = new FrameDecoder();
+            StatementMemory memory = new StatementMemory();
+            FrameDecoder decoder = new FrameDecoder(memory);
             decoder.allowLargeMessages();
             var channel = new EmbeddedChannel(new EncryptionNegotiator(null), decoder);
-            try {
+            try (memory) {
                 return channel.writeInbound(Unpooled.wrappedBuffer(input));
             } catch (DecoderException failure) {
                 assertThat(failure).hasCauseInstanceOf(QueryException.class);

@@ -16,7 +16,8 @@ public record BrokerLogin(Credentials credentials) {
                 "sasl.jaas.config", formatLogin(""),
                 "ssl.truststore.type", "PEM",
                 // Only the first certificate of the chain is trusted, so its names are irrelevant.
-                "ssl.truststore.certificates", credentials.readFile(Credentials.CERTIFICATE_FILE).split("(?<=END CERTIFICATE-----)", 2)[0],
+                "ssl.truststore.certificates",
+                        credentials.readFile(Credentials.CERTIFICATE_FILE).split("(?<=END CERTIFICATE-----)", 2)[0],
                 "ssl.endpoint.identification.algorithm", "");
     }
 

@@ -5,6 +5,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.session.project.Change;
 import io.bullpen.session.project.ChangeEffect;
+import io.bullpen.session.project.Project;
 import io.bullpen.session.project.ProjectDiff;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.Statement;
@@ -24,13 +25,27 @@ record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices
     Execution prepareApply(Statement.Apply statement) {
         return new Execution(ChangeEffect.buildTable(List.of()).columns(), () -> {
             lock.lockInterruptibly();
-            try {
+            try (StatementMemory memory = new StatementMemory()) {
+                memory.reserveBytes(this, estimateParsedBytes(statement));
                 return new Result.Rows(ResultCursor.of(
                         ChangeEffect.buildTable(applyFiles(statement)).rows()));
             } finally {
                 lock.unlock();
             }
         });
+    }
+
+    /** Counts a token for each field of a data file. */
+    private static long estimateParsedBytes(Statement.Apply statement) {
+        return statement.files().entrySet().stream()
+                .mapToLong(file -> Project.isSqlFile(file.getKey())
+                        ? StatementMemory.estimateTokenBytes(file.getValue())
+                        : StatementMemory.BYTES_PER_TOKEN
+                                * file.getValue()
+                                        .chars()
+                                        .filter(character -> ",;|\t\r\n".indexOf(character) >= 0)
+                                        .count())
+                .sum();
     }
 
     private List<ChangeEffect> applyFiles(Statement.Apply statement) throws InterruptedException {

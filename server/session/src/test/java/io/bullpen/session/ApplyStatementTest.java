@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,26 @@ class ApplyStatementTest extends SessionFixture {
                 .map(row -> row.split("\\|", -1)[2])
                 .containsExactly("symbols", "symbols", "trades", "listed", "twice", "totals", "doubled");
         assertThat(queryRows("SELECT symbol FROM symbols")).containsExactly("A", "B");
+    }
+
+    @Test
+    void appliesFilesThatExceedTheLimitOfOneStatement() throws Exception {
+        files.put(
+                "d/symbols.csv",
+                IntStream.range(0, 2_000)
+                        .mapToObj(index -> "S%d,%s,1\n".formatted(index, "x".repeat(1_000)))
+                        .collect(Collectors.joining("", "symbol,sector,lot\n", "")));
+
+        applyFiles("");
+
+        assertThat(queryRows("SELECT symbol FROM symbols")).hasSize(2_000);
+    }
+
+    @Test
+    void refusesFilesThatDoNotFitInMemory() {
+        files.put("f.sql", "SELECT 1;".repeat(2_000_000));
+
+        assertThatThrownBy(() -> applyFiles("DRY RUN")).hasMessageContaining("larger heap");
     }
 
     @Test

@@ -1,18 +1,18 @@
 package io.bullpen.broker;
 
-import scala.jdk.javaapi.CollectionConverters;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
-import org.apache.kafka.common.network.ListenerName;
-import org.apache.kafka.common.Endpoint;
-import kafka.server.KafkaConfig;
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.net.UnknownHostException;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.Endpoint;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Derives Kafka's configuration from {@link BrokerSettings}. */
 public final class BrokerProperties {
@@ -39,12 +39,16 @@ public final class BrokerProperties {
         List<String> names = new ArrayList<>();
         for (Endpoint listener : CollectionConverters.asJava(configuration.listeners())) {
             Object clientAuthentication = configuration
-                    .valuesWithPrefixOverride(ListenerName.normalised(listener.listener()).configPrefix())
+                    .valuesWithPrefixOverride(
+                            ListenerName.normalised(listener.listener()).configPrefix())
                     .get("ssl.client.auth");
             boolean secured = listener.securityProtocol() == SecurityProtocol.SASL_SSL
                     || (listener.securityProtocol() == SecurityProtocol.SSL && "required".equals(clientAuthentication));
             String host = Objects.requireNonNullElse(listener.host(), "");
-            if (!secured && (host.isBlank() || !Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress))) {
+            if (!secured
+                    && (host.isBlank()
+                            || !Arrays.stream(InetAddress.getAllByName(host))
+                                    .allMatch(InetAddress::isLoopbackAddress))) {
                 names.add(listener.listener());
             }
         }

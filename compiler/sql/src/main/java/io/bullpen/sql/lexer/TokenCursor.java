@@ -19,11 +19,15 @@ public final class TokenCursor {
 
     /** Tokenizes {@code text}, which starts at index {@code offset} of its script. A final semicolon is dropped. */
     public TokenCursor(String text, int offset) {
-        if (text.length() > MAX_STATEMENT_LENGTH) {
+        this(text, offset, MAX_STATEMENT_LENGTH);
+    }
+
+    public TokenCursor(String text, int offset, int maxLength) {
+        if (text.length() > maxLength) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "statement has %d characters, and the limit is %d; load long lists into a reference table with COPY"
-                            .formatted(text.length(), MAX_STATEMENT_LENGTH),
+                            .formatted(text.length(), maxLength),
                     offset + 1);
         }
         this.text = text;

@@ -1,14 +1,14 @@
 package io.bullpen.exchange.transport;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Transport;
 import io.bullpen.simulation.Fuzzer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,8 +40,12 @@ class TransportFuzzTest {
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
         channel.writeInbound(Unpooled.buffer()
-                .writeInt(Protocol.MAGIC).writeInt(Protocol.VERSION).writeLong(7).writeLong(1)
-                .writeInt(256 << 20).writeZero(2 << 20));
+                .writeInt(Protocol.MAGIC)
+                .writeInt(Protocol.VERSION)
+                .writeLong(7)
+                .writeLong(1)
+                .writeInt(256 << 20)
+                .writeZero(2 << 20));
 
         assertThat(channel.isActive()).isTrue();
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(64 << 20);

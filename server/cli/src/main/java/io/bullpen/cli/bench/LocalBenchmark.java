@@ -36,9 +36,7 @@ final class LocalBenchmark {
                 List.copyOf(findProcesses(status, Role.BROKER).values()));
         try (var client = new ClusterClient(() -> connectToLeader(cluster))) {
             return new Benchmark(
-                            readKafkaTarget(
-                                    cluster.requireKafka(),
-                                    cluster.readAccess()),
+                            readKafkaTarget(cluster.requireKafka(), cluster.readAccess()),
                             client,
                             processes,
                             describeTopology(cluster.readTopology()))

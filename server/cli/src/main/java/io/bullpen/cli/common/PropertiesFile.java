@@ -1,12 +1,12 @@
 package io.bullpen.cli.common;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.io.Writer;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
@@ -31,7 +31,8 @@ public final class PropertiesFile {
     public static void writePrivateProperties(Path file, Map<String, String> values) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(temporaryFile);
-        Files.createFile(temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.createFile(
+                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Properties properties = new Properties();
         properties.putAll(values);
         try (Writer writer = Files.newBufferedWriter(temporaryFile)) {

@@ -1,15 +1,15 @@
 package io.bullpen.cli.local;
 
-import java.util.Objects;
-import io.bullpen.security.BrokerLogin;
-import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.console.HealthReport;
+import io.bullpen.security.BrokerLogin;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param tableAccess the value of the nodes' {@code --table-access}
  */
 public record ClusterAccess(
-        String prefix, @Nullable Path kafkaConfig, @Nullable Path credentialsDirectory, @Nullable String tableAccess) {
+        String prefix,
+        @Nullable Path kafkaConfig,
+        @Nullable Path credentialsDirectory,
+        @Nullable String tableAccess) {
     public static final ClusterAccess DEFAULT = new ClusterAccess(Namespace.DEFAULT.prefix(), null, null, null);
 
     public ClusterAccess {
@@ -37,7 +40,8 @@ public record ClusterAccess(
         return new ClusterAccess(
                 newPrefix != null ? newPrefix : prefix,
                 newKafkaConfig != null ? newKafkaConfig : kafkaConfig,
-                newCredentialsDirectory != null ? newCredentialsDirectory : credentialsDirectory, tableAccess);
+                newCredentialsDirectory != null ? newCredentialsDirectory : credentialsDirectory,
+                tableAccess);
     }
 
     /** Returns the options of a coordinator or a worker, by name. */

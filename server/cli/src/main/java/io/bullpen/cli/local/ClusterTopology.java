@@ -92,7 +92,17 @@ public record ClusterTopology(
     }
 
     ClusterTopology withAccess(ClusterAccess newAccess) {
-        return new ClusterTopology(workerCount, coordinatorCount, brokerCount, externalKafka, basePort, threadCount, workerHeap, sync, pinWorkers, newAccess);
+        return new ClusterTopology(
+                workerCount,
+                coordinatorCount,
+                brokerCount,
+                externalKafka,
+                basePort,
+                threadCount,
+                workerHeap,
+                sync,
+                pinWorkers,
+                newAccess);
     }
 
     boolean hasSecuredBrokers() {

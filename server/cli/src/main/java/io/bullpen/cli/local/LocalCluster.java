@@ -1,8 +1,8 @@
 package io.bullpen.cli.local;
 
-import io.bullpen.cli.common.PropertiesFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.console.HealthReport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -57,13 +57,17 @@ public final class LocalCluster {
             if (topology.hasSecuredBrokers()) {
                 // If the credentials are invalid, the directory is left as after any other failed start.
                 restoreTopology(stored, topology);
-                PropertiesFile.writePrivateProperties(brokerLoginFile, topology.access().listBrokerLoginProperties());
+                PropertiesFile.writePrivateProperties(
+                        brokerLoginFile, topology.access().listBrokerLoginProperties());
             }
             List<NodeProcess> removed = new ArrayList<>(listProcesses(previous, Role.values()));
             removed.removeAll(listProcesses(topology, Role.values()));
             NodeProcess.stopAll(removed, STOP_TIMEOUT);
             writeTopology(topology);
-            new ClusterStartup(topology.withAccess(resolveAccess(topology)), lifetime, () -> restoreTopology(stored, topology))
+            new ClusterStartup(
+                            topology.withAccess(resolveAccess(topology)),
+                            lifetime,
+                            () -> restoreTopology(stored, topology))
                     .startNodes(List.of(
                             listProcesses(topology, Role.BROKER),
                             listProcesses(topology, Role.COORDINATOR, Role.WORKER)));

@@ -1,6 +1,5 @@
 package io.bullpen.cli.local;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.Installation;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cli.common.CommandException;
-import io.bullpen.broker.BrokerProperties;
-import io.bullpen.security.Credentials;
-import io.bullpen.security.BrokerLogin;
 import io.bullpen.broker.Broker;
+import io.bullpen.broker.BrokerProperties;
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.PropertiesFile;
+import io.bullpen.security.BrokerLogin;
+import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +65,11 @@ public final class BrokerCommand implements Callable<Integer> {
     private boolean insecure;
 
     /** Set by a local cluster. It is not {@code --credentials}, which a configuration that all nodes share would set. */
-    @Option(names = "--local-credentials", paramLabel = "DIRECTORY", hidden = true, description = "Admit only the holders of these credentials.")
+    @Option(
+            names = "--local-credentials",
+            paramLabel = "DIRECTORY",
+            hidden = true,
+            description = "Admit only the holders of these credentials.")
     private @Nullable Path credentialsDirectory;
 
     @Override
@@ -102,8 +106,9 @@ public final class BrokerCommand implements Callable<Integer> {
         // A property can replace the address or the authentication of a listener.
         List<String> openListeners = BrokerProperties.listOpenListeners(settings);
         if (!openListeners.isEmpty()) {
-            throw new CommandException("listener %s is not on a loopback address, so it needs authentication and TLS; %s"
-                    .formatted(openListeners.getFirst(), correction));
+            throw new CommandException(
+                    "listener %s is not on a loopback address, so it needs authentication and TLS; %s"
+                            .formatted(openListeners.getFirst(), correction));
         }
     }
 }

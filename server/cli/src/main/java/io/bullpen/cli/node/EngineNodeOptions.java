@@ -1,12 +1,12 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.kafka.TableAccess;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;
 import io.bullpen.exchange.transport.NettyTransport;
 import io.bullpen.exchange.transport.TransportSettings;
+import io.bullpen.kafka.TableAccess;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +35,10 @@ final class EngineNodeOptions {
             description = "The result of 'bullpen credentials'. Enables TLS and passwords; required beyond loopback.")
     private @Nullable Path credentialsDirectory;
 
-    @Option(names = "--table-access", paramLabel = "LIST", description = "With --credentials, the addresses, files and variables that table options may name.")
+    @Option(
+            names = "--table-access",
+            paramLabel = "LIST",
+            description = "With --credentials, the addresses, files and variables that table options may name.")
     private @Nullable String tableAccess;
 
     int getPort() {
@@ -68,7 +71,9 @@ final class EngineNodeOptions {
     NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials)
             throws IOException, InterruptedException {
         Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
-        TableAccess access = credentials == null ? TableAccess.UNRESTRICTED : TableAccess.parseList(Objects.requireNonNullElse(tableAccess, ""));
+        TableAccess access = credentials == null
+                ? TableAccess.UNRESTRICTED
+                : TableAccess.parseList(Objects.requireNonNullElse(tableAccess, ""));
         return new NodeEnvironment(
                 new ThreadScheduler("control"),
                 transport,

@@ -1,6 +1,5 @@
 package io.bullpen.cli.option;
 
-import io.bullpen.kafka.TableAccess;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.PropertiesFile;
@@ -8,6 +7,7 @@ import io.bullpen.cli.local.ClusterAccess;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.kafka.KafkaLogService;
+import io.bullpen.kafka.TableAccess;
 import io.bullpen.sql.ClientProperties;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -66,7 +66,10 @@ public final class TopologyOptions {
     @Option(names = "--no-credentials", description = "Remove the --credentials of an earlier start.")
     private boolean removesCredentials;
 
-    @Option(names = "--table-access", paramLabel = "LIST", description = "With --credentials, the addresses, files and variables that table options may name.")
+    @Option(
+            names = "--table-access",
+            paramLabel = "LIST",
+            description = "With --credentials, the addresses, files and variables that table options may name.")
     private @Nullable String tableAccess;
 
     public Optional<Integer> findBasePort() {
@@ -80,7 +83,10 @@ public final class TopologyOptions {
         if (removesCredentials && credentialsDirectory != null) {
             throw new CommandException("--credentials and --no-credentials exclude each other; pass one of them");
         }
-        ClusterAccess access = new ClusterAccess(base.access().prefix(), base.access().kafkaConfig(), removesCredentials ? null : base.access().credentialsDirectory(),
+        ClusterAccess access = new ClusterAccess(
+                base.access().prefix(),
+                base.access().kafkaConfig(),
+                removesCredentials ? null : base.access().credentialsDirectory(),
                 tableAccess != null ? tableAccess : base.access().tableAccess());
         return new ClusterTopology(
                 Objects.requireNonNullElse(workerCount, base.workerCount()),
