@@ -16,3 +16,5 @@ compare. It now fails if an ID that it has not checked has left the catalog (`re
 be another query's, so such a cursor can be refused rows that it could have read.
 
 Cost: one offset lookup for each `SELECT` of results, and for each fetch of a subscription that returns records.
+
+The script passes after the fix: no wrong row in four attempts.

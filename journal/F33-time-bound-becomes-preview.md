@@ -13,3 +13,5 @@ No analysis covers every expression, so `TimeConditions` refuses a preview whose
 other way (`refusesToPreviewATimeConditionWithoutARange`). It exempts a test for NULL, and the order or difference of two times of the streams.
 
 Cost: a preview with `HOUR(ts) BETWEEN 9 AND 16` needs a bound as well.
+
+The script passes after the fix: 1,001 rows for both conditions.

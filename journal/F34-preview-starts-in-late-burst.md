@@ -12,3 +12,5 @@ timestamp index. If those are too far back the start moves later, and after eigh
 Cost: without a standing query, a preview reads one `'max-future-skew'` more of a live feed, and all of a backfill. It fails if that exceeds
 16,777,216 records. `ReadStatementsTest.omitsPartialWindowsWhenPreviewReachesRecordLimit` relied on a guessed offset. It now records a mark,
 with unchanged assertions, and `refusesAPreviewWithoutAKnownWatermarkWithinItsRecordLimit` covers the case without one.
+
+The script passes after the fix: 29 of 29 windows.

@@ -8,3 +8,5 @@
 
 A point from the timestamp index now counts only if nothing was removed, if a retained mark precedes the range, or if the broker assigns the
 timestamps. Without it the range would have taken the path of K17, which is gone too; its file has the cost.
+
+The script passes after the fix: the range is refused.

@@ -9,3 +9,5 @@ command, also a failed one, to standard error, because standard output may hold 
 
 An evaluation error still removes its row from a preview or a time range, with a notice. Those statements promise a standing query's rows, and
 that query has no such row either. Failing instead would leave no way to inspect a period in which one record divided by zero.
+
+The script passes after the fix: the notice is printed.

@@ -11,3 +11,5 @@ Shorter steps would not help, because all rows can have one time. Operators and 
 checks the memory of its sort before it sorts, and batches of decoded rows end after 1 MiB.
 
 Cost: a statement whose state and one step's output together exceed 96 MiB now fails, also with a small `LIMIT`.
+
+The script passes after the fix: 54000, and the coordinator keeps running.

@@ -10,3 +10,5 @@ Both now estimate their bytes with `MemoryCharge`, fail above 96 MiB, and extend
 A fixed limit of 32 MiB would have refused ordinary sorts of 100,000 rows. Nested aggregations, and the sort of a preview, extend it too.
 Sorted rows leave in batches, because projection and `COPY` copy a whole batch. The keys of `EXPLAIN RESULT` had the same mistake, and are
 limited to 24 MiB for each operator.
+
+The script passes after the fix: 54000, and the coordinator keeps running.

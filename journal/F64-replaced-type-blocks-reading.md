@@ -11,3 +11,5 @@ value, and yields NULL if the type cannot hold it, like `TRY_CAST`. The other co
 would not have repaired existing topics.
 
 Cost: the records of such a query are parsed twice.
+
+The script passes after the fix: all three statements return rows.

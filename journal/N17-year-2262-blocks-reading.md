@@ -10,3 +10,5 @@ committed results, and left existing topics unreadable.
 
 Nearby, `ValueText.parseValue` wrapped around to 2262 when it rounded down a time of 21 September 1677, such as pandas' minimum. It now refuses
 that (`ValueTextTest.refusesATimestampThatRoundsBelowTheRange`).
+
+The script passes after the fix: both queries can be read.

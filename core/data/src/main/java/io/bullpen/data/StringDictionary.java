@@ -30,6 +30,7 @@ public final class StringDictionary {
 
     private int size;
     private int maxLength;
+    private Runnable growthListener = () -> {};
     private long internCount;
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
@@ -140,7 +141,11 @@ public final class StringDictionary {
         if (size + 1 == offsets.length) {
             offsets = Arrays.copyOf(offsets, size * 2 + 1);
         }
+        int capacity = getBytes().length;
         bytes.reserve(length + Long.BYTES);
+        if (getBytes().length != capacity) {
+            growthListener.run();
+        }
         bytes.writeBytes(source, offset, length);
         offsets[size + 1] = bytes.getLength();
         maxLength = Math.max(maxLength, length);
@@ -186,6 +191,11 @@ public final class StringDictionary {
     /** Returns true if the strings, or the arrays with an element per entry, have reached about {@code byteCount}. */
     public boolean exceeds(long byteCount) {
         return Math.max(size * BYTES_PER_ENTRY, bytes.getLength()) >= byteCount;
+    }
+
+    /** Sets the action that follows each growth of the array of entries. It may throw. */
+    public void setGrowthListener(Runnable listener) {
+        growthListener = listener;
     }
 
     public long getRetainedBytes() {

@@ -1,8 +1,11 @@
 package io.bullpen.runtime;
 
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.util.function.LongSupplier;
 
 /**
  * The dictionaries in which the expressions of one task keep their results. Each may grow until it is full, as long as all
@@ -10,6 +13,7 @@ import io.bullpen.data.Vector;
  */
 public final class StringResults {
     private long maxBytes = Long.MAX_VALUE;
+    private LongSupplier hardLimitBytes = () -> Long.MAX_VALUE;
     private long totalBytes;
     private int dictionaryCount;
 
@@ -18,6 +22,11 @@ public final class StringResults {
         maxBytes = newMaxBytes;
         totalBytes = 0;
         dictionaryCount = 0;
+    }
+
+    /** Sets the size at which an evaluation throws. A dictionary is replaced only between batches, and one batch can have gigabytes. */
+    public void setHardLimit(LongSupplier byteCount) {
+        hardLimitBytes = byteCount;
     }
 
     public long getRetainedBytes() {
@@ -47,6 +56,20 @@ public final class StringResults {
                 totalBytes -= countedBytes;
                 countedBytes = 0;
             }
+            if (vector.getType().kind() == TypeKind.VARCHAR && hardLimitBytes.getAsLong() != Long.MAX_VALUE) {
+                vector.getDictionary().setGrowthListener(this::checkHardLimit);
+            }
+        }
+
+        /** The next growth doubles an array, so half of the limit is the last safe size. */
+        private void checkHardLimit() {
+            long limitBytes = hardLimitBytes.getAsLong() / 2;
+            if (hasFullDictionary() && totalBytes > limitBytes) {
+                throw new QueryException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the strings that are computed for one batch of rows need more than %d MiB; compute shorter strings"
+                                .formatted(limitBytes >> 20));
+            }
         }
 
         public boolean hasFullDictionary() {
@@ -56,7 +79,8 @@ public final class StringResults {
             StringDictionary dictionary = vector.getDictionary();
             totalBytes += dictionary.getRetainedBytes() - countedBytes;
             countedBytes = dictionary.getRetainedBytes();
-            return dictionary.isFull() || (totalBytes > maxBytes && countedBytes > maxBytes / dictionaryCount);
+            long limitBytes = Math.min(maxBytes, hardLimitBytes.getAsLong() / 8);
+            return dictionary.isFull() || (totalBytes > limitBytes && countedBytes > limitBytes / dictionaryCount);
         }
     }
 }

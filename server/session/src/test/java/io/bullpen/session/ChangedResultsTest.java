@@ -7,7 +7,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,20 @@ class ChangedResultsTest extends SessionFixture {
         execute("DECLARE c CURSOR FOR SUBSCRIBE q");
         appendValue(TOPIC, 0, "\4\2");
         assertThat(queryRows("FETCH c", "ask")).containsExactly("2");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "L9a", message = "Expecting code to raise a throwable")
+    void refusesThePositionOfAnEarlierQueryOfAChosenTopic() throws InterruptedException {
+        String create = "CREATE QUERY q WITH ('topic' = 'prices', 'partitions' = 1) AS SELECT symbol FROM trades";
+        execute(create + "; DECLARE c CURSOR FOR SUBSCRIBE q");
+        appendValue("prices", 0, "{}");
+        String position = queryRows("FETCH c", "bullpen_position").getFirst();
+        control.applyChanges(
+                List.of(new CatalogChange.RemoveDataflow(getDataflow("q").id())));
+        topics.expireRecords("prices");
+        execute(create);
+        assertFails("SUBSCRIBE q FROM '" + position + "'", SqlState.INVALID_PARAMETER_VALUE, "another query");
     }
 
     private void subscribeToAvroQuery() throws InterruptedException {

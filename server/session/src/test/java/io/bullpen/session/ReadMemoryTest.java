@@ -44,4 +44,21 @@ class ReadMemoryTest extends SessionFixture {
             appendValue("bullpen.results.q", 0, "{\"id\":%d,\"symbol\":\"%s\"}".formatted(id, symbol));
         }
     }
+
+    /** Each of the 100 computed strings has 2 MB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"q", "(SELECT symbol, ts AS id FROM trades)"})
+    void limitsTheComputedStringsOfOneBatch(String source) throws InterruptedException {
+        String symbol = "A".repeat(1000);
+        appendResults(100, symbol);
+        for (int index = 0; index < 100; index++) {
+            appendValue(
+                    "trades", 0, "{\"symbol\":\"%s\",\"ts\":\"2027-01-07 00:00:00.%03d\"}".formatted(symbol, index));
+        }
+        assertThatThrownBy(() -> queryRows(
+                        "SELECT CHAR_LENGTH(id::VARCHAR || REPLACE(symbol, 'A', symbol || symbol)) FROM %s LIMIT 2"
+                                .formatted(source)))
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining("MiB");
+    }
 }

@@ -90,6 +90,7 @@ final class GraphBuilder {
         pool = previous == null ? new BufferPool() : previous.getPool();
         pool.discardFreeBuffers();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
+        pool.getStringResults().setHardLimit(memory.getPages().getReservation()::getMaxBytes);
     }
 
     GraphParts buildGraph() {

@@ -79,6 +79,10 @@ public final class MemoryAccount {
             return Math.min(limitBytes, maxBytes);
         }
 
+        public long getMaxBytes() {
+            return maxBytes;
+        }
+
         /** Makes {@link #checkHeap} fail above {@code byteCount}, for a graph that has no disk to which it could move pages. */
         public void setMaxBytes(long byteCount) {
             maxBytes = byteCount;

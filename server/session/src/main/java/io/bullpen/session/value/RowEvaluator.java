@@ -3,6 +3,7 @@ package io.bullpen.session.value;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.ArrayList;
@@ -18,13 +19,17 @@ public final class RowEvaluator {
     /** The input of constant expressions: one row without columns. */
     public static final ResultTable SINGLE_ROW = new ResultTable(List.of(), List.of(List.of()));
 
+    private static final long MAX_STRING_BYTES = 64 << 20;
+
     private RowEvaluator() {}
 
     /** Returns the values of {@code expressions} for each row. An evaluation error fails the statement. */
     public static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
         Map<String, Vector> vectorsByName = new HashMap<>();
+        BufferPool pool = new BufferPool();
+        pool.getStringResults().setHardLimit(() -> MAX_STRING_BYTES);
         ExpressionScope scope = new ExpressionScope(
-                column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())));
+                column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())), pool);
         List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
         List<List<@Nullable Object>> results = new ArrayList<>();
         scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> results.add(readRow(readers, row))));
