@@ -316,6 +316,11 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public void checkFileAccess(String path) {
+        tableAccess.checkFile(path);
+    }
+
+    @Override
     public RegistryTransport getRegistryTransport() {
         return registryTransport;
     }

@@ -71,7 +71,7 @@ public record TableAccess(@Nullable List<String> entries) {
     }
 
     /** Refuses {@code ..}, which after a symbolic link can leave a directory that the normalized path stays in. */
-    private void checkFile(String file) {
+    void checkFile(String file) {
         if (entries != null
                 && (!file.startsWith("/")
                         || file.contains("/../")

@@ -92,6 +92,13 @@ class SecuredClusterTest {
                     """.formatted(kafka))
                             .errors())
                     .contains("--table-access");
+            softly.assertThat(CommandResult.runOnCluster(
+                                    cluster.directory(), "sql -c", """
+                    CREATE TABLE described (trade_time TIMESTAMP(6) NOT NULL, WATERMARK FOR trade_time AS trade_time)
+                    WITH ('topic' = 'trades', 'format' = 'protobuf', 'protobuf-message' = 'Trade', 'protobuf-descriptor-file' = '%s')
+                    """.formatted(directory.resolve("trades.desc")))
+                            .errors())
+                    .contains("--table-access");
         } finally {
             cluster.killNodes();
         }

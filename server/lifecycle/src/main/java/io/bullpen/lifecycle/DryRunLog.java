@@ -98,6 +98,11 @@ final class DryRunLog implements LogService {
     }
 
     @Override
+    public void checkFileAccess(String path) {
+        log.checkFileAccess(path);
+    }
+
+    @Override
     public RegistryTransport getRegistryTransport() {
         return RegistryClient.withoutRegistration(log.getRegistryTransport());
     }

@@ -78,6 +78,9 @@ public interface LogService extends AutoCloseable {
     /** Returns the access to the schema registries of the topics. */
     RegistryTransport getRegistryTransport();
 
+    /** Throws a {@link LogException} if the options of a table may not name the local file {@code path}. */
+    default void checkFileAccess(String path) {}
+
     /** Fences earlier writers of {@code transactionalId} and returns the new one. */
     CompletableFuture<LogWriter> openWriter(String transactionalId);
 

@@ -71,6 +71,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public void checkFileAccess(String path) {
+        home.checkFileAccess(path);
+    }
+
+    @Override
     public RegistryTransport getRegistryTransport() {
         return home.getRegistryTransport();
     }

@@ -20,6 +20,7 @@ import io.bullpen.lifecycle.source.TopicSample;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.lifecycle.transaction.Dependents;
+import io.bullpen.plan.table.FormatOptions;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -105,7 +106,11 @@ public final class TableChanges {
                 context.executor());
     }
 
-    private static StreamEntry createEntry(StreamTable table, TopicDescription topic) {
+    private StreamEntry createEntry(StreamTable table, TopicDescription topic) {
+        String descriptorFile = table.options().get(FormatOptions.PROTOBUF_DESCRIPTOR_FILE);
+        if (descriptorFile != null) {
+            context.log().checkFileAccess(descriptorFile);
+        }
         return new StreamEntry(
                         bindPartitionCount(table, topic.partitionCount()),
                         topic.id(),
