@@ -14,8 +14,7 @@ after a failure. A query that was just dropped remains until a checkpoint, so th
 
 A change that was rightly deferred keeps its time until the next change.
 
-`ReferenceStatementsTest.changeTimeDependsOnTheReaders` asserted the deferral to the previous change after the cut had fallen. It now asserts
-the exact times under the new rule.
+This first version moved too much, which caused [N27](N27-reference-history-rewritten.md) and [N28](N28-reference-change-backdated.md). Those files have the final rule.
 
 Cost: a change directly after the drop of a dataflow's last joining query waits for one checkpoint.
 

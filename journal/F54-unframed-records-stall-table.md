@@ -17,5 +17,7 @@ Cost: one stored component, and one field in the status of a partition. Each ID 
 can answer still falls behind.
 
 The script still failed in both runs, with 4,448 and 3,315 records rejected after 30 s, at load averages above 20 on 8 cores. Its registry then answered `curl` 370 times a second,
-so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess. It has not run on an idle machine. Left to try: list the registry's IDs in one request, where it supports that.
+so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess. Left to try: list the registry's IDs in one request, where it supports that.
 `sendsFewerRequestsThanThereAreUnframedRecords` is the expected failure.
+
+On an idle machine with 32 cores, the unchanged script passed: all 5,000 records were rejected within its 30 s.

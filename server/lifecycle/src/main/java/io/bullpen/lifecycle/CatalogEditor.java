@@ -213,7 +213,8 @@ public final class CatalogEditor {
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
     public CompletableFuture<RowEdit> editRows(
             String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(user, notices, context -> ReferenceChanges.editRows(context, table, editor));
+        return enqueueTableChange(
+                user, notices, context -> ReferenceChanges.editRows(context, table, editor, this::getTail));
     }
 
     private <T> CompletableFuture<T> enqueueTableChange(

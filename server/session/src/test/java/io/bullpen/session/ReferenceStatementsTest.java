@@ -167,14 +167,13 @@ class ReferenceStatementsTest extends SessionFixture {
     void changeTimeDependsOnTheReaders() throws Exception {
         execute(CREATE_TRADES + "; INSERT INTO symbols VALUES ('A', 'x', 1)");
         execute("CREATE QUERY q AS SELECT s.sector FROM trades t JOIN symbols s ON t.symbol = s.symbol");
+        appendTrade(0, 6000);
         control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(5));
         execute("UPDATE symbols SET lot = 2");
-        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(5));
-        control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(3));
-        execute("UPDATE symbols SET lot = 3");
-        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(3), toNanos(3));
-
         control.earliestCutsByDataflow.clear();
+        execute("UPDATE symbols SET lot = 3");
+        assertThat(listChangeTimes()).containsExactly(Long.MIN_VALUE, toNanos(5), toNanos(5));
+
         execute("DROP QUERY q; INSERT INTO symbols VALUES ('B', 'y', 4)");
         assertThat(listChangeTimes()).containsOnly(Long.MIN_VALUE);
         assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|3", "B|y|4");

@@ -2,15 +2,21 @@ package io.bullpen.lifecycle.schema;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.environment.Futures;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.Statement.ObjectKind;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +25,16 @@ import java.util.stream.Collectors;
 
 /** Gives an edit of a reference table its event time. */
 public final class ReferenceChanges {
+    /** A change that is at most this far ahead of the output keeps its time, so that consecutive statements need no scan. */
+    private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(5).toNanos();
+
     private ReferenceChanges() {}
 
     public static CompletableFuture<RowEdit> editRows(
-            ChangeContext context, String table, Function<TableVersion, RowEdit> editor) {
+            ChangeContext context,
+            String table,
+            Function<TableVersion, RowEdit> editor,
+            Function<StreamEntry, StreamTail> tails) {
         ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
         RowEdit edit = editor.apply(TableVersion.ofNewest(entry));
         if (edit.isEmpty()) {
@@ -32,7 +44,8 @@ public final class ReferenceChanges {
         CompletableFuture<Catalog> recorded =
                 listReaders(context.catalog(), table).isEmpty()
                         ? recording.recordChanges(applyFromBeginning(entry, edit))
-                        : applyAtCut(recording, table, edit);
+                        : findEarliestNanos(context, entry, tails)
+                                .thenCompose(earliestNanos -> applyAtCut(recording, table, edit, earliestNanos));
         return recorded.thenApply(_ -> edit);
     }
 
@@ -42,12 +55,42 @@ public final class ReferenceChanges {
                 .toList();
     }
 
-    /** A version whose dataflow has passed its end has joined the table up to that end, however far the dataflow has come. */
-    private static CompletableFuture<Catalog> applyAtCut(ChangeContext context, String table, RowEdit edit) {
+    /**
+     * A change moves all later ones to its own time. That is right only for those that lie beyond the records of the readers'
+     * streams. Any other one has applied on time, even if no remaining reader has reached it.
+     */
+    private static CompletableFuture<Long> findEarliestNanos(
+            ChangeContext context, ReferenceEntry entry, Function<StreamEntry, StreamTail> tails) {
+        Catalog catalog = context.catalog();
+        ClusterStatus status = context.control().getStatus();
+        long lastNanos = getLastChangeNanos(entry);
+        List<DataflowEntry> dataflows = listReaders(catalog, entry.table().name()).stream()
+                .map(query -> CatalogLookup.getDataflow(catalog, query))
+                .distinct()
+                .toList();
+        if (dataflows.stream()
+                .anyMatch(dataflow -> lastNanos <= status.findPublishedNanos(dataflow) + MAX_DEFERRAL_NANOS)) {
+            return CompletableFuture.completedFuture(lastNanos);
+        }
+        return Futures.collectAll(dataflows.stream()
+                        .flatMap(dataflow -> catalog.listStreams(dataflow).stream())
+                        .distinct()
+                        .map(stream -> tails.apply(stream)
+                                .boundLatestNanos(catalog, status, context.getNowNanos())
+                                // A source that cannot be read may have records of any time.
+                                .exceptionally(_ -> Long.MAX_VALUE))
+                        .toList())
+                .thenApply(latestTimes -> Math.min(lastNanos, Collections.max(latestTimes)));
+    }
+
+    /** A replaced or dropped version whose dataflow has passed its end has joined the table up to that end, however far the dataflow has come. */
+    private static CompletableFuture<Catalog> applyAtCut(
+            ChangeContext context, String table, RowEdit edit, long earliestNanos) {
         ClusterStatus status = context.control().getStatus();
         Set<Integer> heldIds = listReaders(context.catalog(), table).stream()
-                .filter(query -> query.endNanos()
-                        > status.findPublishedNanos(CatalogLookup.getDataflow(context.catalog(), query)))
+                .filter(query -> query.isCurrent()
+                        || query.endNanos()
+                                > status.findPublishedNanos(CatalogLookup.getDataflow(context.catalog(), query)))
                 .map(QueryEntry::dataflowId)
                 .collect(Collectors.toSet());
         return context.recordAtCut(
@@ -60,7 +103,7 @@ public final class ReferenceChanges {
                                     latest.findFailure(query.topic())
                                             .map(QueryFailure::computeEndNanos)
                                             .orElse(Long.MIN_VALUE)))
-                            .reduce(earliestCutNanos, Math::max);
+                            .reduce(Math.max(earliestCutNanos, earliestNanos), Math::max);
                     return CompletableFuture.completedFuture(
                             List.of(new CatalogChange.ChangeReference(table, edit.toChange(timeNanos))));
                 });

@@ -48,6 +48,45 @@ class ReferenceChangeTest extends CatchUpFixture {
                 .isEqualTo(switchNanos);
     }
 
+    @Test
+    void keepsTheTimesOfChangesThatAReplayHasYetToReach() {
+        execute("DROP QUERY batch");
+        for (String revision : List.of("r2", "r3", "r4")) {
+            runFeed(8000);
+            setRevision(revision);
+        }
+        execute("DROP QUERY live");
+        runFeed(3000);
+        cluster.getProcess("worker").delayRequests("events", 4000);
+        execute(
+                "CREATE QUERY replay WITH ('start' = 'earliest') AS SELECT revision FROM events JOIN names USING (name)");
+
+        setRevision("r5");
+        runFeed(10_000);
+
+        assertThat(readResults("replay"))
+                .contains("{\"revision\":\"r0\"}", "{\"revision\":\"r2\"}", "{\"revision\":\"r3\"}");
+    }
+
+    @Test
+    void appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderIsSuspended() {
+        execute("CREATE QUERY other AS SELECT name FROM events");
+        execute(
+                "CREATE QUERY limited WITH ('max-output-rate' = '1') AS SELECT revision FROM events JOIN names USING (name)");
+        execute("DROP QUERY batch");
+        execute("DROP QUERY live");
+        runFeed(3000);
+        setRevision("r2");
+        runFeed(30_000);
+        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
+        long committedNanos = getProgress("other").progress().getCommittedNanos();
+
+        setRevision("r3");
+
+        assertThat(getCatalog().references().get("names").changes().getLast().timeNanos())
+                .isGreaterThanOrEqualTo(committedNanos);
+    }
+
     private void setRevision(String revision) {
         RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", revision)));
         simulator.awaitResult(
