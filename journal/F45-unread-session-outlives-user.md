@@ -11,3 +11,5 @@ the final error had been sent, so it is now closed one second after any fatal er
 
 The console had the same mistake. The thread that checked the user also wrote the keepalives, and so blocked with the script until
 Jetty's idle timeout of 30 s. A timer now makes the check, and shortens that timeout for a revoked user.
+
+The script passes: an administrator's preview succeeds 2 s after `DROP USER`.
