@@ -109,7 +109,7 @@ public record StreamEntry(
         return copyWith(copy -> copy.timing = newTiming);
     }
 
-    StreamEntry withPartitionCount(int newPartitionCount) {
+    public StreamEntry withPartitionCount(int newPartitionCount) {
         return copyWith(copy -> copy.partitionCount = newPartitionCount);
     }
 

@@ -53,6 +53,7 @@ public final class Scenario {
     private final ResultTopicFaults topicFaults;
     private final StandbyFaults standbyFaults;
     private final CatalogMaintenance maintenance;
+    private final DroppedQueryVerifier droppedQueries = new DroppedQueryVerifier();
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
     private final boolean hasSpareWorkers;
@@ -224,6 +225,7 @@ public final class Scenario {
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
         standbyFaults.onCatalog(catalog);
+        droppedQueries.onCatalog(catalog);
         catalog.streams()
                 .forEach((table, stream) -> boundsByTable
                         .computeIfAbsent(table, _ -> new LinkedHashSet<>())
@@ -343,14 +345,26 @@ public final class Scenario {
                     topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);
-            if (report.differences().isEmpty()) {
+            List<String> differences = report.differences().isEmpty() ? verifyDropsWithNewInput(catalog) : report.differences();
+ if (differences.isEmpty()) {
                 checkRecordCounts();
                 return report;
             }
             if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
-                throw new AssertionError(report.differences().getFirst());
+                throw new AssertionError(differences.getFirst());
             }
         }
+    }
+
+    private List<String> verifyDropsWithNewInput(Catalog catalog) {
+        List<String> differences = new ArrayList<>();
+        client.listDropsWithNewInput(catalog).forEach((name, versions) -> {
+            Catalog restored = topicFaults.omitUnrecordedLosses(catalog, catalog.apply(List.copyOf(versions)));
+            if (restored.queries().containsKey(versions.getFirst().query().id())) {
+                differences.addAll(droppedQueries.listDifferences(new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), restored, name));
+            }
+        });
+        return differences;
     }
 
     private Catalog restoreExpiredHistory(Catalog catalog) {

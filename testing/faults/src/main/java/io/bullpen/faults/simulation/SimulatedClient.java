@@ -221,6 +221,13 @@ final class SimulatedClient {
                 .toList());
     }
 
+    /** Returns, by name, the versions of the dropped queries that {@link #restoreDroppedQueries} omits. */
+    Map<String, List<QueryEntry>> listDropsWithNewInput(Catalog catalog) {
+        return dropsByName.entrySet().stream()
+                .filter(drop -> drop.getValue().hasNewInputIn(catalog))
+                .collect(Collectors.toMap(Map.Entry::getKey, drop -> drop.getValue().versions()));
+    }
+
     /** The new plan is equal to the first one, or needs the same state, other state or other operators. */
     private void replaceQuery(String name) {
         String first = droppableQueries.get(name);
