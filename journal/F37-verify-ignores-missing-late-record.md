@@ -14,3 +14,5 @@ records even where the scanned join has stalled.
 The verdict no longer calls the committed output equal if a part was omitted, and the rows before a gap are named as omitted.
 
 Cost: a sample reads every table that has a query.
+
+The script that showed the bug passes after the fix.

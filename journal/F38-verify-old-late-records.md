@@ -9,3 +9,5 @@ old late records did not help, because any output topic that began above offset 
 
 Side records below the reference's start are now skipped, and named as not compared. A shortened topic is compared like any other: a missing
 record fails with a mention of retention (`failsIfRetentionHasRemovedExpectedOutput`), and otherwise the report names the removed part.
+
+The script that showed the bug passes after the fix.

@@ -11,3 +11,5 @@
 disagree, the time is unknown. A row without a known time is in no range, and a warning counts such rows.
 
 The choice could be wrong if an old Avro row's integer, read as a timestamp, lies in a later version's output. Only stored offsets of each switch would exclude that.
+
+The script that showed the bug passes after the fix.

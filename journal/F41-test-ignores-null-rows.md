@@ -8,3 +8,5 @@
 
 In an expected file, every record with the header's field count is now a row. So is one whose values equal the column names, which was refused as
 a repeated header. Input files are read as before, because a row of NULLs has neither an event time nor a key.
+
+The script that showed the bug passes after the fix.

@@ -10,3 +10,5 @@ The three counters keep their names, and have one series per table, from the par
 the recovery's checkpoint are subtracted: Prometheus would take the fall to them for a reset, and count the whole history again.
 
 `fetch_wait_seconds` still has the label of all tables. That hides no alert, but `BullpenSourceUnreachable` of a join does not suppress `BullpenWatermarkOld`.
+
+The script that showed the bug passes after the fix.

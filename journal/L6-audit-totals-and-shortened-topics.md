@@ -14,3 +14,5 @@ Each of the four leads failed in a test before its fix.
 | `verify` failed on a `'topic'` that was emptied before the query began | The retained rows are compared, as for F38 | `OutputVerifierTest.acceptsAResultTopicThatWasEmptiedBeforeItsQueryBegan` |
 
 From reading: the scan of a counted range beyond the end of a truncated partition would have waited forever. It now ends there, and the counts differ.
+
+The script that showed the bug passes after the fix.

@@ -9,3 +9,5 @@ also needs a watermark at or above `--to`.
 
 The last checkpoint has the same distance from its offsets. The audit now continues from them until the watermark reaches the checkpoint's time, and
 compares the side outputs there; the engine has no counts for that part. A note counts the offsets that remain.
+
+The script that showed the bug passes after the fix.

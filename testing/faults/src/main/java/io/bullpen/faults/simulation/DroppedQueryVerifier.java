@@ -1,20 +1,20 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.environment.log.PartitionFetch;
-import java.nio.charset.StandardCharsets;
-import io.bullpen.reference.store.CommittedRecord;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.reference.verification.VerificationOptions;
-import io.bullpen.reference.verification.OutputVerifier;
-import io.bullpen.catalog.Namespace;
-import java.util.Objects;
-import java.util.ArrayList;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.reference.store.RecordStore;
-import java.util.List;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.reference.store.RecordStore;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +26,9 @@ final class DroppedQueryVerifier {
     private final Map<String, Catalog> lastCatalogs = new HashMap<>();
 
     void onCatalog(Catalog catalog) {
-        catalog.queries().values().forEach(entry -> lastCatalogs.put(entry.query().name(), catalog));
+        catalog.queries()
+                .values()
+                .forEach(entry -> lastCatalogs.put(entry.query().name(), catalog));
     }
 
     /** Returns the differences of query {@code name}, which has been restored in {@code catalog}. */
@@ -57,16 +59,20 @@ final class DroppedQueryVerifier {
         public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
             List<Page> pages = new ArrayList<>();
             for (Page page : store.fetchPages(requests, maxWaitMillis)) {
-                Integer partitionCount = partitionCounts.get(requests.get(pages.size()).partition().topic());
+                Integer partitionCount = partitionCounts.get(
+                        requests.get(pages.size()).partition().topic());
                 pages.add(new Page(
-                        page.records().stream().filter(record -> partitionCount == null || parsePartition(record) < partitionCount).toList(),
+                        page.records().stream()
+                                .filter(record -> partitionCount == null || parsePartition(record) < partitionCount)
+                                .toList(),
                         page.nextOffset()));
             }
             return pages;
         }
 
         private static int parsePartition(CommittedRecord record) {
-            Matcher matcher = SOURCE_PARTITION.matcher(new String(Objects.requireNonNull(record.value()), StandardCharsets.UTF_8));
+            Matcher matcher = SOURCE_PARTITION.matcher(
+                    new String(Objects.requireNonNull(record.value()), StandardCharsets.UTF_8));
             return matcher.find() ? Integer.parseInt(matcher.group(1)) : -1;
         }
     }

@@ -345,8 +345,9 @@ public final class Scenario {
                     topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
                     Namespace.DEFAULT,
                     VerificationOptions.IN_MEMORY);
-            List<String> differences = report.differences().isEmpty() ? verifyDropsWithNewInput(catalog) : report.differences();
- if (differences.isEmpty()) {
+            List<String> differences =
+                    report.differences().isEmpty() ? verifyDropsWithNewInput(catalog) : report.differences();
+            if (differences.isEmpty()) {
                 checkRecordCounts();
                 return report;
             }
@@ -361,7 +362,8 @@ public final class Scenario {
         client.listDropsWithNewInput(catalog).forEach((name, versions) -> {
             Catalog restored = topicFaults.omitUnrecordedLosses(catalog, catalog.apply(List.copyOf(versions)));
             if (restored.queries().containsKey(versions.getFirst().query().id())) {
-                differences.addAll(droppedQueries.listDifferences(new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), restored, name));
+                differences.addAll(droppedQueries.listDifferences(
+                        new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), restored, name));
             }
         });
         return differences;

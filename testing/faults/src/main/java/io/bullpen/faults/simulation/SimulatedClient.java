@@ -225,7 +225,8 @@ final class SimulatedClient {
     Map<String, List<QueryEntry>> listDropsWithNewInput(Catalog catalog) {
         return dropsByName.entrySet().stream()
                 .filter(drop -> drop.getValue().hasNewInputIn(catalog))
-                .collect(Collectors.toMap(Map.Entry::getKey, drop -> drop.getValue().versions()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, drop -> drop.getValue().versions()));
     }
 
     /** The new plan is equal to the first one, or needs the same state, other state or other operators. */

@@ -1,14 +1,15 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.reference.verification.VerificationOptions;
-import io.bullpen.catalog.Namespace;
 import io.bullpen.reference.verification.OutputVerifier;
-import java.util.Map;
+import io.bullpen.reference.verification.VerificationOptions;
 import java.util.List;
-import io.bullpen.catalog.Catalog;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DroppedQueryVerifierTest extends ClusterFixture {
@@ -30,8 +31,11 @@ class DroppedQueryVerifierTest extends ClusterFixture {
         Catalog restored = getCatalog().apply(List.copyOf(dropped.queries().values()));
         SimulatedStore store = new SimulatedStore(log);
 
-        assertThat(OutputVerifier.verifyRecords(store, restored, Namespace.DEFAULT, VerificationOptions.IN_MEMORY).differences())
-                .singleElement().asString().contains("bullpen.results.totals", "k2");
+        assertThat(OutputVerifier.verifyRecords(store, restored, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
+                        .differences())
+                .singleElement()
+                .asString()
+                .contains("bullpen.results.totals", "k2");
         assertThat(verifier.listDifferences(store, restored, "totals")).isEmpty();
 
         log.appendRecord(new LogPartition("bullpen.results.totals", 0), null, ByteSlice.ofUtf8("{}"), Map.of());
