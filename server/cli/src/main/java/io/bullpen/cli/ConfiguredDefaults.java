@@ -97,7 +97,7 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
         return switch (command.name()) {
             // A node's --data-dir only holds its files.
             case "broker", "coordinator", "worker" -> false;
-            case "start" -> name.equals("kafka") && hasFlag(command, "--data-dir");
+            case "start" -> (name.equals("kafka") || name.equals("prefix")) && hasFlag(command, "--data-dir");
             default ->
                 CLUSTER_KEYS.contains(name) && hasFlag(command, name.equals("data-dir") ? "--url" : "--data-dir");
         };

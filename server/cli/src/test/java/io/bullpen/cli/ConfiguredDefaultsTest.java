@@ -82,6 +82,15 @@ class ConfiguredDefaultsTest {
     }
 
     @Test
+    void keepsTheStoredPrefixOfAnExplicitDataDirectory() {
+        Map<String, String> environment = Map.of("BULLPEN_PREFIX", "production");
+
+        assertThat(parseOptions(environment, "cluster", "start", "--data-dir=" + directory))
+                .doesNotContain("--prefix=production");
+        assertThat(parseOptions(environment, "cluster", "start")).contains("--prefix=production");
+    }
+
+    @Test
     void namesUnknownSetting() throws IOException {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "credential=misspelled");
 

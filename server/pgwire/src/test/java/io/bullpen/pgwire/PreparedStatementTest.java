@@ -151,6 +151,21 @@ class PreparedStatementTest {
                 .isEqualTo("2020-01-01T10:20:30Z");
     }
 
+    @Test
+    @ExpectedFailure(bug = "N40", message = "out of range")
+    void comparesWithASmallFloatThatIsSentAsNumeric() throws SQLException {
+        keepsTheInferredType(
+                "SELECT i FROM t WHERE n > ?",
+                "0.001000000000000000020816681711721685132943093776702880859375",
+                BigDecimal.valueOf(7));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N40", message = "28.99")
+    void computesTheLogarithmOfALargePowerExactly() throws SQLException {
+        keepsTheInferredType("SELECT LOG(10, ?)", "1e29", BigDecimal.valueOf(29));
+    }
+
     private void execute(String sql) throws SQLException {
         connection.createStatement().execute(sql);
     }

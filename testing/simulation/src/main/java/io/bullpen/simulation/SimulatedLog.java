@@ -152,7 +152,7 @@ public final class SimulatedLog {
         return lookupsSuspendedUntilMillis.getOrDefault(topic, 0L) - simulator.getElapsedMillis();
     }
 
-    /** Describes all partitions as led by another broker. Requests still succeed. */
+    /** Describes all partitions as led by another broker, with the former leader out of sync. Requests still succeed. */
     public void moveLeaders() {
         leaderId++;
     }
@@ -321,6 +321,7 @@ public final class SimulatedLog {
                         retentionBytesByTopic.getOrDefault(name, -1L),
                         missingSafeguards,
                         simulator.getElapsedMillis() >= outOfSyncUntilMillis,
+                        /* underReplicated= */ leaderId > 0,
                         Collections.nCopies(topic.partitions().size(), leaderId)));
     }
 

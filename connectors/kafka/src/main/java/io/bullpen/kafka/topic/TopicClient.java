@@ -63,6 +63,9 @@ public record TopicClient(BrokerSession session, String topic) {
                             .listMissingSafeguards(response.brokers().size()),
                     inSync,
                     metadata.partitions().stream()
+                            .anyMatch(partition -> partition.isrNodes().size()
+                                    < partition.replicaNodes().size()),
+                    metadata.partitions().stream()
                             .sorted(Comparator.comparingInt(partition -> partition.partitionIndex()))
                             .map(partition -> partition.leaderId())
                             .toList()));

@@ -12,6 +12,7 @@ import java.util.List;
  * @param retentionBytes the size of its successors in a partition at which the broker may delete a record, or -1 for no limit
  * @param missingSafeguards the settings, as {@code name=value}, without which a failure can lose acknowledged records
  * @param inSync true if every partition has the in-sync replicas that it needs to accept records
+ * @param underReplicated true if a replica of some partition is not in sync
  * @param leaderIds the broker that leads each partition, or -1 if none does
  */
 public record TopicDescription(
@@ -23,4 +24,5 @@ public record TopicDescription(
         long retentionBytes,
         List<String> missingSafeguards,
         boolean inSync,
+        boolean underReplicated,
         List<Integer> leaderIds) {}

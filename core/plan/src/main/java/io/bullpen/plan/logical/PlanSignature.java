@@ -64,7 +64,8 @@ final class PlanSignature {
                         top.windowStart(),
                         top.windowEnd(),
                         top.rank(),
-                        top.function()));
+                        top.function(),
+                        top.awaitsInput()));
             case Record record -> addComponents(record);
             case null, default -> tokens.add(value);
         }

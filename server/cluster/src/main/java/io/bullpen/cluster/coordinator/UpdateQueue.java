@@ -10,10 +10,10 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -27,14 +27,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpdateQueue {
     private static final int UPDATE_TIMEOUT_MILLIS = 60_000;
-    private static final int SLOW_CHANGES_MILLIS = 1000;
+    private static final long SLOW_CHANGES_MILLIS = 1000;
+    private static final int MAX_SLOW_DOUBLINGS = 3;
 
     private final Scope term;
     private final CatalogWriter writer;
     private final Function<Catalog, List<CatalogChange>> generationChanges;
     private final BiFunction<Catalog, ClusterControl.Hold, HoldProtocol> holdFactory;
     private final List<Request> requests = new ArrayList<>();
-    private final Set<Request> slowRequests = new HashSet<>();
+
+    /** The number of each request's attempts whose changes were slow. Each one doubles the time that the next may take. */
+    private final Map<Request, Integer> slowCounts = new HashMap<>();
+
+    private boolean attemptIsSlow;
     private @Nullable Attempt attempt;
     private boolean appending;
 
@@ -80,9 +85,9 @@ final class UpdateQueue {
             appendChanges(due, _ -> {});
         } else if (attempt == null) {
             findNext(catalog).ifPresent(request -> startAttempt(catalog, request));
-        } else if (slowRequests.contains(attempt.request())
+        } else if (attemptIsSlow
                 && findNext(catalog)
-                        .filter(next -> !slowRequests.contains(next))
+                        .filter(next -> !slowCounts.containsKey(next))
                         .isPresent()) {
             attempt.scope().close();
             releaseHold(attempt.request());
@@ -90,10 +95,10 @@ final class UpdateQueue {
     }
 
     private Optional<Request> findNext(Catalog catalog) {
-        slowRequests.retainAll(requests);
+        slowCounts.keySet().retainAll(requests);
         return requests.stream()
                 .filter(request -> HoldProtocol.canHold(catalog, request.hold()))
-                .min(Comparator.comparing(slowRequests::contains));
+                .min(Comparator.comparing(slowCounts::containsKey));
     }
 
     private void startAttempt(Catalog catalog, Request request) {
@@ -104,14 +109,20 @@ final class UpdateQueue {
         });
         HoldProtocol hold = holdFactory.apply(catalog, request.hold());
         attempt = new Attempt(request, scope, hold);
+        attemptIsSlow = false;
         scope.whenDone(hold.requestHold(scope), cutNanos -> {
-            if (slowRequests.contains(request) && term.getElapsedMillis() >= request.deadlineMillis()) {
+            if (slowCounts.containsKey(request) && term.getElapsedMillis() >= request.deadlineMillis()) {
                 scope.fail(new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "Kafka did not answer within %d s, so nothing was changed"
                                 .formatted(UPDATE_TIMEOUT_MILLIS / 1000)));
             } else if (cutNanos.isPresent()) {
-                scope.schedule(SLOW_CHANGES_MILLIS, () -> slowRequests.add(request));
+                scope.schedule(
+                        SLOW_CHANGES_MILLIS << Math.min(slowCounts.getOrDefault(request, 0), MAX_SLOW_DOUBLINGS),
+                        () -> {
+                            slowCounts.merge(request, 1, Integer::sum);
+                            attemptIsSlow = true;
+                        });
                 scope.whenDone(request.update().computeChanges(catalog, cutNanos.getAsLong()), changes -> {
                     requests.remove(request);
                     appendChanges(changes, request.result()::complete);

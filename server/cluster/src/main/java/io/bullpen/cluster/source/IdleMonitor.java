@@ -92,7 +92,7 @@ public final class IdleMonitor {
             term.whenDone(
                     listing,
                     offsets -> {
-                        inSync.join().ifPresent(found -> state.outages.onAnswer(found.leaderIds()));
+                        inSync.join().ifPresent(found -> state.outages.onAnswer(found));
                         if (inSync.join().isEmpty() || state.outages.isRecovering()) {
                             state.partitions.restartTimeouts();
                         } else if (state.update.isDone()) {

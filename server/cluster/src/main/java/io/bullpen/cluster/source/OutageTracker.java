@@ -1,6 +1,7 @@
 package io.bullpen.cluster.source;
 
 import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.log.TopicDescription;
 import java.util.List;
 
 /**
@@ -27,10 +28,13 @@ final class OutageTracker {
         lastAnswerMillis = clock.getElapsedMillis();
     }
 
-    /** Records that the topic has answered and accepts records, with these leaders by partition. */
-    void onAnswer(List<Integer> currentLeaderIds) {
+    /** Records that the topic has answered and accepts records. At its first answer, a missing replica may be a former leader. */
+    void onAnswer(TopicDescription topic) {
+        List<Integer> currentLeaderIds = topic.leaderIds();
         long gapMillis = clock.getElapsedMillis() - lastAnswerMillis;
-        if (!leaderIds.equals(currentLeaderIds.stream().limit(leaderIds.size()).toList())) {
+        if ((leaderIds.isEmpty() && topic.underReplicated())
+                || !leaderIds.equals(
+                        currentLeaderIds.stream().limit(leaderIds.size()).toList())) {
             onOutageEnd(REQUEST_TIMEOUT_MILLIS);
         } else if (gapMillis > MAX_ANSWER_GAP_MILLIS) {
             onOutageEnd(gapMillis);

@@ -15,16 +15,24 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
+import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE OR REPLACE QUERY}: a changed plan becomes a new version, which continues on the same topic. */
@@ -122,6 +130,33 @@ final class QueryReplacement {
         if (!CutTimes.haveEqualSessionGaps(oldPlan, draft.plan())) {
             throw refuseChange("session gap", formatSessionGaps(oldPlan), formatSessionGaps(draft.plan()));
         }
+        Set<List<?>> oldInputs = collectSessionInputs(oldPlan);
+        Set<List<?>> newInputs = collectSessionInputs(draft.plan());
+        if (!oldInputs.containsAll(newInputs) && !newInputs.containsAll(oldInputs)) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a replacement of a query cannot change the keys or the filters of its sessions, because open sessions would be"
+                            + " omitted or repeated; add WITH ('state' = 'empty') to accept that");
+        }
+    }
+
+    /** Returns what determines the ends of each node's sessions, besides the gap. */
+    private static Set<List<?>> collectSessionInputs(LogicalPlan plan) {
+        Set<List<?>> inputs = new HashSet<>();
+        for (LogicalNode node : plan.listNodes()) {
+            if (node instanceof SessionAggregateNode session) {
+                inputs.add(List.of(
+                        session.keys().stream().map(NamedExpression::expression).collect(Collectors.toSet()),
+                        streamPredicates(session).toList()));
+            }
+        }
+        return inputs;
+    }
+
+    private static Stream<Expression> streamPredicates(LogicalNode node) {
+        return Stream.concat(
+                node instanceof FilterNode filter ? Stream.of(filter.predicate()) : Stream.empty(),
+                node.getInputs().stream().flatMap(QueryReplacement::streamPredicates));
     }
 
     /** Keys of different types can have equal record keys but different hashes, and so be in two partitions. */

@@ -96,6 +96,19 @@ class IdleTimeoutTest extends ClusterFixture {
     }
 
     @Test
+    void waitsForTheRequestTimeoutIfTheCoordinatorFailedWithTheBroker() {
+        startCluster("4 s");
+        cluster.startCoordinator("standby");
+        runFeed(5000);
+
+        cluster.getProcess("coordinator").kill();
+        log.moveLeaders();
+        resumeFeedAfter(61_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
     void advancesAfterOneTimeoutWithoutAnOutage() {
         startCluster("4 s");
         runFeed(5000);

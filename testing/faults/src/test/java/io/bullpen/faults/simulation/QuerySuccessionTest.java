@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
@@ -227,6 +230,52 @@ class QuerySuccessionTest extends SuccessionFixture {
         }
         replaceQuery(sessions.replace("COUNT(*)", "MAX(name)"));
         resetQuery(TOTALS);
+    }
+
+    @Test
+    void refusesToChangeWhichRowsFormASession() {
+        String sessions = """
+                SELECT COUNT(*) AS total
+                FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '5' SECOND)
+                GROUP BY name, window_start, window_end""";
+        execute("CREATE QUERY actual AS " + sessions);
+        runFeed(3000);
+
+        for (String sql : List.of(
+                sessions.replace(" PARTITION BY name", "").replace("BY name, ", "BY "),
+                "WITH some_events AS (SELECT * FROM events WHERE EXTRACT(SECOND FROM event_time) < 30) "
+                        + sessions.replace("TABLE events", "TABLE some_events"))) {
+            assertThatThrownBy(() -> replaceQuery(sql)).hasMessageContaining("keys or the filters of its sessions");
+        }
+    }
+
+    @Test
+    void distinguishesAStoredRankingThatBeginsWithPartialWindows() {
+        execute("""
+                CREATE QUERY ranked AS SELECT name FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)
+                QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY name) = 1""");
+        RowTopNNode top = getProgress("ranked").entry().query().plan().listNodes().stream()
+                .filter(RowTopNNode.class::isInstance)
+                .map(RowTopNNode.class::cast)
+                .findFirst()
+                .orElseThrow();
+        List<LogicalPlan> plans = Stream.of(false, true)
+                .map(awaitsInput -> new RowTopNNode(
+                        top.input(),
+                        top.window(),
+                        top.keys(),
+                        top.order(),
+                        top.limit(),
+                        top.columns(),
+                        top.windowStart(),
+                        top.windowEnd(),
+                        top.rank(),
+                        top.function(),
+                        awaitsInput))
+                .map(node -> new LogicalPlan(new ProjectNode(node, List.of()), List.of()))
+                .toList();
+
+        assertThat(plans.getFirst().isEquivalentTo(plans.getLast())).isFalse();
     }
 
     private static String formatMarkouts(int... delaySeconds) {

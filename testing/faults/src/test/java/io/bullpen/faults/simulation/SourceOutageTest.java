@@ -53,6 +53,22 @@ class SourceOutageTest extends ClusterFixture {
     }
 
     @Test
+    void completesAnUpdateWithASlowSourceAmongFrequentOthers() {
+        ClusterControl leader = cluster.findLeader().orElseThrow();
+        CompletableFuture<Catalog> slow = leader.updateCatalog(new ClusterControl.Hold.Readers("remote"), (_, _) -> {
+            log.suspendLookups("remote", 2500);
+            return client.listOffsets("remote").thenApply(_ -> List.of());
+        });
+
+        for (int round = 0; round < 30; round++) {
+            var _ = leader.recordChanges(_ -> List.of());
+            runFeed(500);
+        }
+
+        assertThat(slow).isCompleted();
+    }
+
+    @Test
     @ExpectedFailure(bug = "L4", message = "statement on the healthy table")
     void runsOtherStatementsWhileOneWaitsForItsSource() {
         log.suspendLookups("remote", 60_000);
