@@ -109,6 +109,21 @@ class LocalClusterTest {
     }
 
     @Test
+    void storesSizeOfQuorumThatSecondFailedStartCreates() throws IOException {
+        String start = "cluster start --workers 0 --brokers 3 --no-sync --base-port " + basePort;
+        Path missingFile = cluster.directory().resolve("missing");
+        CommandResult.runOnCluster(cluster.directory(), start, "--credentials=" + missingFile)
+                .assertFailure("does not exist");
+
+        CommandResult.runOnCluster(cluster.directory(), start, "--kafka-config=" + missingFile)
+                .assertFailure("coordinator-1 exited");
+
+        assertThat(cluster.readStatus().nodes())
+                .filteredOn(node -> node.role() == Role.BROKER)
+                .hasSize(3);
+    }
+
+    @Test
     void storesNoOptionOfFailedFirstStart() {
         CommandResult.runOnCluster(
                         cluster.directory(),

@@ -171,9 +171,9 @@ public final class LocalCluster {
 
     /** Discards the options of a {@code failed} start, except for the size of a Kafka quorum that it has created. */
     private void restoreTopology(Optional<ClusterTopology> previous, ClusterTopology failed) throws IOException {
-        ClusterTopology defaults = ClusterTopology.createDefault();
-        writeTopology(
-                previous.orElse(hasBrokerData(failed) ? defaults.withBrokerCount(failed.brokerCount()) : defaults));
+        ClusterTopology restored = previous.orElseGet(ClusterTopology::createDefault);
+        boolean usesQuorum = restored.externalKafka() == null && hasBrokerData(failed);
+        writeTopology(usesQuorum ? restored.withBrokerCount(failed.brokerCount()) : restored);
     }
 
     private void validateChange(ClusterTopology previous, ClusterTopology next) {

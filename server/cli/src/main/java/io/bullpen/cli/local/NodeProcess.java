@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,11 +20,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The process of one node, found through the files in its directory, so that any later command can control it. */
 record NodeProcess(LocalNode node, Path directory) {
     private static final int LOG_EXCERPT_BYTES = 2_048;
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Pattern DATA_OPTION = Pattern.compile("(?s) --data-dir=(.+)/data --ready-file=");
 
     /** Keeps the pipes to child processes open, because a node may exit when its standard input closes. */
     private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();
@@ -66,12 +71,11 @@ record NodeProcess(LocalNode node, Path directory) {
             if (lines.size() != 2) {
                 return Optional.empty();
             }
-            boolean hasDirectoryKey = lines.getLast().endsWith(formatDirectoryKey());
-            return ProcessHandle.of(Long.parseLong(lines.getFirst())).filter(process -> {
-                String commandLine = process.info().commandLine().orElse("");
-                return commandLine.contains(lines.getLast())
-                        && (hasDirectoryKey || commandLine.contains(formatDataOption() + " "));
-            });
+            String token = lines.getLast();
+            Optional<ProcessHandle> process = ProcessHandle.of(Long.parseLong(lines.getFirst()));
+            String commandLine =
+                    process.flatMap(handle -> handle.info().commandLine()).orElse("");
+            return commandLine.contains(token) && matchesDirectory(token, commandLine) ? process : Optional.empty();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -126,6 +130,22 @@ record NodeProcess(LocalNode node, Path directory) {
             log.skipNBytes(Files.size(getLogFile()) - LOG_EXCERPT_BYTES);
             String excerpt = new String(log.readAllBytes(), StandardCharsets.UTF_8).strip();
             return excerpt.replaceFirst("(?sm).*^bullpen: (?=[^\n]*\\z)", "");
+        }
+    }
+
+    private boolean matchesDirectory(String token, String commandLine) throws IOException {
+        if (token.endsWith(formatDirectoryKey())) {
+            return true;
+        }
+        Matcher option = DATA_OPTION.matcher(commandLine);
+        try {
+            return option.find() && Files.isSameFile(Path.of(option.group(1)), directory);
+        } catch (NoSuchFileException _) {
+            // The directory was renamed. A token of 0.2.0 or earlier has no key that could identify it.
+            return !token.contains("@");
+        } catch (FileSystemException _) {
+            // The original of a copied directory may be inaccessible to this user.
+            return false;
         }
     }
 
