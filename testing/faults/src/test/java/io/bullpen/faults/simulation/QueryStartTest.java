@@ -2,8 +2,10 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,37 @@ class QueryStartTest extends CatchUpFixture {
         execute("CREATE QUERY later AS " + TOTALS);
 
         assertThat(getProgress("later").entry().query().startNanos()).isGreaterThan(newestNanos);
+    }
+
+    @Test
+    void switchesToARebuildOnAReplayedFeed() {
+        startClusterWithoutQuery("off");
+        runDelayedFeed(20, 2 * DAY_MILLIS);
+
+        assertRebuildTakesEffect(2 * DAY_MILLIS);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N32", message = "rows of the new definition")
+    void switchesToARebuildWhileThePrimaryAwaitsItsStart() {
+        startClusterWithoutQuery("off");
+        runDelayedFeed(20, 2 * DAY_MILLIS);
+        execute("CREATE QUERY scheduled WITH ('start' = '%s') AS SELECT name FROM events"
+                .formatted(formatTime(-DAY_MILLIS)));
+
+        assertRebuildTakesEffect(2 * DAY_MILLIS);
+    }
+
+    private void assertRebuildTakesEffect(long ageMillis) {
+        execute("CREATE QUERY live AS SELECT name FROM events");
+        runDelayedFeed(50, ageMillis);
+        assertThat(readResults("live")).isNotEmpty();
+
+        execute("CREATE OR REPLACE QUERY live AS " + TOTALS);
+        assertThat(getProgress("live").entry().isRebuilding()).isTrue();
+        runDelayedFeed(400, ageMillis);
+
+        assertThat(readResults("live")).as("rows of the new definition").anyMatch(row -> row.contains("total"));
     }
 
     private void runDelayedFeed(int roundCount, long ageMillis) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -61,6 +62,20 @@ class ResultRoutingTest extends ClusterFixture {
         assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY bars AS "
                         + BARS.formatted("CAST(CHAR_LENGTH(name) AS VARCHAR)", "keyed")))
                 .hasMessageContaining("cannot change the result key types");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N29", message = "cannot change the result key types")
+    void acceptsAReplacementThatReordersItsKeyColumns() {
+        String counts = "SELECT name, CHAR_LENGTH(name) AS name_length, COUNT(*) AS row_count"
+                + " FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)"
+                + " GROUP BY window_start, window_end, ";
+        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + counts + "name, CHAR_LENGTH(name)");
+        String reordered = counts + "CHAR_LENGTH(name), name";
+
+        execute("CREATE OR REPLACE QUERY bars WITH ('state' = 'empty') AS " + reordered);
+
+        assertThat(getProgress("bars").entry().sql()).isEqualTo(reordered);
     }
 
     private void runKeyedFeed() {
