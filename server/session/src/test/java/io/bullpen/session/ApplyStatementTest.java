@@ -227,6 +227,28 @@ class ApplyStatementTest extends SessionFixture {
         assertThat(applyFiles("PRUNE")).anyMatch(row -> row.startsWith("create|query|selected"));
     }
 
+    /** {@code stored} has the translation that an earlier release gave {@code declared}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            x AS NOT (LOWER(s) LIKE 'a%') | x AS NOT (s ILIKE 'A%') | x AS NOT (s ILIKE 'B%')
+            x AS LN(n) / LN(2) + 1        | x AS LOG2(n) + 1        | x AS LOG(3, n) + 1
+            x AS LN(8) / LN(n)            | x AS LOG(n, 8)          | x AS LOG(8, n)
+            x INT                         | "x" INT                 | "x" BIGINT
+            """)
+    void acceptsAColumnAsAnEarlierReleaseStoredIt(String stored, String declared, String changed) throws Exception {
+        String table = """
+                CREATE TABLE trades (s VARCHAR, n BIGINT, %s, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+                WITH ('topic' = 'trades', 'format' = 'json')""";
+        execute(table.formatted(stored));
+        files.clear();
+
+        files.put("a.sql", table.formatted(declared));
+        assertThat(applyFiles("")).isEmpty();
+
+        files.put("a.sql", table.formatted(changed));
+        assertThatThrownBy(() -> applyFiles("")).hasMessageContaining("cannot change the definition");
+    }
+
     @Test
     void limitsAnalystToOwnObjects() throws Exception {
         applyFiles("");

@@ -202,6 +202,53 @@ class DefinitionStatementsTest extends SessionFixture {
                 .isEqualTo(getQuery("fresh").query().plan());
     }
 
+    @Test
+    void exposesAnAddedColumnThroughAQueryWithAnOutdatedPlan() throws InterruptedException {
+        String sql = "SELECT * FROM trades WHERE symbol ILIKE 'a%'";
+        createReadersOfAddedColumn("SELECT * FROM trades WHERE LOWER(symbol) LIKE 'a%'");
+        QueryEntry entry = getQuery("star");
+        control.applyChanges(List.of(entry.withDefinition(sql, entry.options(), entry.limits())));
+
+        assertReadersKeepColumns(3);
+        execute("CREATE OR REPLACE QUERY star AS " + sql);
+    }
+
+    @Test
+    void exposesTheAddedColumnsThatPrecedeOneWithTheNameOfAnAlias() throws InterruptedException {
+        createReadersOfAddedColumn("SELECT *, LENGTH(symbol) AS lot FROM trades");
+        execute("ALTER TABLE trades ADD COLUMN note VARCHAR; ALTER TABLE trades ADD COLUMN lot INT");
+
+        assertReadersKeepColumns(4);
+        execute("CREATE QUERY notes AS SELECT note, lot FROM star");
+        execute("CREATE QUERY expected AS SELECT note, lot FROM (SELECT note, LENGTH(symbol) AS lot FROM trades)");
+        assertThat(getQuery("notes")
+                        .query()
+                        .plan()
+                        .isEquivalentTo(getQuery("expected").query().plan()))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N41a", message = "column \"venue\" does not exist")
+    void exposesAnAddedColumnThroughAQueryWithAnUnnamedColumn() throws InterruptedException {
+        createReadersOfAddedColumn("SELECT *, LOWER(symbol) FROM trades");
+    }
+
+    private void createReadersOfAddedColumn(String sql) throws InterruptedException {
+        execute("""
+                CREATE QUERY star AS %s;
+                ALTER TABLE trades ADD COLUMN venue VARCHAR;
+                CREATE QUERY venues AS SELECT venue FROM star;
+                CREATE VIEW over_star AS SELECT * FROM star
+                """.formatted(sql));
+    }
+
+    private void assertReadersKeepColumns(int columnCount) throws InterruptedException {
+        execute("CREATE OR REPLACE QUERY venues AS SELECT venue FROM star");
+        execute("CREATE QUERY reader AS SELECT * FROM over_star");
+        assertThat(getQuery("reader").query().plan().columns()).hasSize(columnCount);
+    }
+
     /** Stores the plan that release 0.2.0 made of ILIKE. */
     private void storeOutdatedPlan() throws InterruptedException {
         execute("CREATE QUERY outdated AS SELECT symbol FROM trades WHERE LOWER(symbol) LIKE 'a%'");

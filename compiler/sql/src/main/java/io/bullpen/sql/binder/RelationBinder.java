@@ -11,6 +11,7 @@ import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +155,7 @@ final class RelationBinder {
         Map<String, Expression> selected = relation.scope().assignUniqueNames();
         // Only the * of a standing query can come to select more.
         boolean hasDeclaredColumns = selected.size() == view.columns().size();
-        if (!hasDeclaredColumns && !view.columnCounts().isEmpty()) {
+        if (!hasDeclaredColumns && view.hasFixedColumns()) {
             throw new QueryException(
                     SqlState.INVALID_TABLE_DEFINITION,
                     "the view has %d columns, but now selects %d; replace it"
@@ -171,11 +172,13 @@ final class RelationBinder {
     /** A standing query within a view sees the columns of that view, unless it names a later one. */
     private Relation bindViewText(Definition.View view, QuerySyntax syntax, int depth) {
         RelationBinder ownBinder = new RelationBinder(context, tables, view.columnCounts(), null);
-        if (!view.columnCounts().isEmpty() || !hidesColumns()) {
+        if (view.hasFixedColumns() || !hidesColumns()) {
             return ownBinder.bindRelation(syntax.parseQuery(), depth);
         }
+        Map<String, Integer> visibleCounts = new HashMap<>(columnCounts);
+        view.columnCounts().forEach((stream, count) -> visibleCounts.merge(stream, count, Math::min));
         try {
-            return new RelationBinder(context, tables, columnCounts, null).bindRelation(syntax.parseQuery(), depth);
+            return new RelationBinder(context, tables, visibleCounts, null).bindRelation(syntax.parseQuery(), depth);
         } catch (QueryException _) {
             return ownBinder.bindRelation(syntax.parseQuery(), depth);
         }

@@ -30,9 +30,27 @@ public sealed interface Definition {
             @Stored("columns") List<Column> columns,
             @Stored("columnCounts") SortedMap<String, Integer> columnCounts)
             implements Definition {
+        /** Marks the {@code columnCounts} of a standing query, which are never stored. No stream has an empty name. */
+        private static final String QUERY_MARKER = "";
+
         /** Describes a standing query, whose SQL sees all columns. */
         public View(String name, String owner, String sql, List<Column> columns) {
             this(name, owner, sql, columns, new TreeMap<>());
+        }
+
+        /** Describes a standing query, whose SQL sees all columns of the streams that {@code columnCounts} omits. */
+        public static View ofQuery(
+                String name, String owner, String sql, List<Column> columns, SortedMap<String, Integer> columnCounts) {
+            SortedMap<String, Integer> marked = new TreeMap<>(columnCounts);
+            if (!marked.isEmpty()) {
+                marked.put(QUERY_MARKER, 0);
+            }
+            return new View(name, owner, sql, columns, marked);
+        }
+
+        /** Returns false for a standing query, whose {@code *} can select other columns than {@code columns}. */
+        public boolean hasFixedColumns() {
+            return !columnCounts.isEmpty() && !columnCounts.containsKey(QUERY_MARKER);
         }
     }
 

@@ -13,6 +13,7 @@ import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -57,7 +58,7 @@ public final class QueryBindings {
     }
 
     static Definition.View describeQuery(QueryEntry entry, SortedMap<String, Integer> columnCounts) {
-        return new Definition.View(
+        return Definition.View.ofQuery(
                 entry.query().name(),
                 entry.owner(),
                 entry.sql(),
@@ -79,17 +80,32 @@ public final class QueryBindings {
 
     private static Binding findBinding(Catalog catalog, QueryEntry entry, Map<String, Definition> definitions) {
         LogicalPlan stored = entry.query().plan();
-        SortedMap<String, Integer> closest = null;
+        Map<SortedMap<String, Integer>, LogicalPlan> plans = new LinkedHashMap<>();
+        LogicalPlan corrected = stored;
         for (SortedMap<String, Integer> columnCounts : listCandidates(catalog, stored)) {
             LogicalPlan plan = tryBindView(catalog, describeQuery(entry, columnCounts), definitions);
-            if (plan != null && plan.retainColumns(stored.columns()).isEquivalentTo(stored)) {
+            if (plan == null) {
+                continue;
+            }
+            if (preservesResults(plan, stored)) {
                 return new Binding(entry.sql(), columnCounts, null);
             }
-            if (plan != null && plan.columns().size() == stored.columns().size()) {
-                closest = columnCounts;
+            plans.put(columnCounts, plan);
+            if (plan.columns().size() == stored.columns().size()) {
+                corrected = plan;
             }
         }
-        return new Binding(entry.sql(), closest == null ? new TreeMap<>() : closest, catalog.definitions());
+        // The oldest plan with the stored column count is what the SQL meant, so it replaces the outdated one.
+        for (var candidate : plans.entrySet()) {
+            if (preservesResults(candidate.getValue(), corrected)) {
+                return new Binding(entry.sql(), candidate.getKey(), catalog.definitions());
+            }
+        }
+        return new Binding(entry.sql(), new TreeMap<>(), catalog.definitions());
+    }
+
+    private static boolean preservesResults(LogicalPlan plan, LogicalPlan expected) {
+        return plan.retainColumns(expected.columns()).isEquivalentTo(expected);
     }
 
     /** Returns the column counts that the streams of {@code plan} have had, newest first. The current ones are omitted from each. */

@@ -87,7 +87,14 @@ final class TableDiff {
         List<Map.Entry<Column, ColumnSource>> newColumns = listColumns(declared);
         for (int index = 0; index < oldColumns.size(); index++) {
             requireUnchanged(
-                    index < newColumns.size() && oldColumns.get(index).equals(newColumns.get(index)),
+                    index < newColumns.size()
+                            && oldColumns
+                                    .get(index)
+                                    .getKey()
+                                    .equals(newColumns.get(index).getKey())
+                            && StoredColumns.matchesSource(
+                                    oldColumns.get(index).getValue(),
+                                    newColumns.get(index).getValue()),
                     "the definition or the position of column \"%s\""
                             .formatted(oldColumns.get(index).getKey().name()));
         }
