@@ -28,7 +28,7 @@ export function testPage(name, path, checkPage) {
     try {
       await page.goto(`${baseUrl}/#${path}`);
       await checkPage(page);
-      assert.equal(await page.locator("#failure").textContent(), "");
+      await page.locator("#failure:empty").waitFor({ state: "attached" });
       assert.deepEqual([...new Set(errors)], []);
     } finally {
       const file = new URL(`../../../target/screenshots/${name.replaceAll(" ", "-")}.png`, import.meta.url);

@@ -152,7 +152,7 @@ testPage("subscription is drawn as candlesticks", "sql", async (page) => {
   await page.getByLabel("Display").selectOption("Candlestick chart");
   await waitForText(page, ".chart text", /^\d\d:\d\d:\d\d$/);
   await page.locator(".chart").hover();
-  await waitForText(page, ".chart text", "highest");
+  await waitForText(page, ".tooltip", /high_price=\d/);
 });
 
 testPage("overview reports a coordinator that does not answer", "", async (page) => {

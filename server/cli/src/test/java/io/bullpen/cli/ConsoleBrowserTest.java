@@ -113,6 +113,12 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    @Order(1)
+    void marksStaleAndPartialResultsAndRunsOnlySelection() throws IOException, InterruptedException {
+        runBrowserTests("fidelity.js");
+    }
+
+    @Test
     @Order(2)
     @Timeout(120)
     void auditsSideOutputsOnceCheckpointed() throws InterruptedException {

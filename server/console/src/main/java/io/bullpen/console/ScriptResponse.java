@@ -12,6 +12,7 @@ import io.bullpen.session.Result;
 import io.bullpen.session.SqlService;
 import io.bullpen.session.SqlSession;
 import io.bullpen.session.StatementMemory;
+import io.bullpen.sql.SqlScript;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the outcome of one script. A line is a {@link TextTable} with the next rows, or has one of the fields
- * {@code notice}, {@code subscription} (which precedes its rows), {@code tag} (which ends a statement) and {@code error} (which ends the script).
+ * {@code statementCount} (which comes first), {@code notice}, {@code subscription} (which precedes its rows), {@code tag} (which ends a statement) and {@code error} (which ends the script).
  */
 final class ScriptResponse implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScriptResponse.class);
@@ -65,17 +66,23 @@ final class ScriptResponse implements AutoCloseable {
     }
 
     void runScript(String sql) {
+        int statementPosition = 0;
         try (StatementMemory memory = new StatementMemory()) {
             memory.reserveBytes(
                     this, StatementMemory.estimateTokenBytes(sql) + StatementMemory.BYTES_PER_CHARACTER * sql.length());
-            for (Command command : session.parseCommands(sql)) {
+            List<Command> commands = session.parseCommands(sql);
+            var statements = SqlScript.splitStatements(sql).iterator();
+            writeMessage(Map.of("statementCount", commands.size()));
+            for (Command command : commands) {
+                statementPosition = statements.next().offset() + 1;
                 cancellation.runCancellable(
                         session.getStatementTimeout(),
                         () -> writeMessage(Map.of("tag", runStatement(command.prepareExecution()))));
             }
         } catch (QueryException failure) {
-            writeError(String.valueOf(failure.getMessage()), failure.getPosition());
-
+            writeError(
+                    String.valueOf(failure.getMessage()),
+                    failure.getPosition() > 0 ? failure.getPosition() : statementPosition);
         } catch (RuntimeException | StackOverflowError failure) {
             LOGGER.error("A statement from the console failed", failure);
             writeError("internal error; see the coordinator's log", 0);

@@ -1,3 +1,6 @@
+/** A paused or unreachable coordinator neither answers a request nor refuses it. */
+export const ANSWER_TIMEOUT_SECONDS = 3;
+
 const RESUME_DELAY_MILLIS = 500;
 
 /** The coordinator is unreachable or does not lead, so the same request may succeed later. */
@@ -11,7 +14,9 @@ async function sendRequest(path, options) {
   const response = await fetch(`${location.origin}/api/${path}`, options).catch(throwConnectionError);
   if (!response.ok) {
     const message = await response.text();
-    throw response.status === 503 ? new ConnectionError(message) : new Error(message);
+    throw Object.assign(response.status === 503 ? new ConnectionError(message) : new Error(message), {
+      isAnswer: response.status < 500 || response.status === 503,
+    });
   }
   return response;
 }
@@ -40,22 +45,29 @@ async function* readMessages(sql, signal) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const readChunk = () => reader.read().catch(throwConnectionError);
   let incompleteLine = "";
+  let pendingStatementCount;
   for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
     const lines = (incompleteLine + chunk.value).split("\n");
     incompleteLine = lines.pop();
-    for (const line of lines.filter(Boolean)) {
-      const message = JSON.parse(line);
+    for (const line of lines) {
+      const message = line ? JSON.parse(line) : { keepalive: true };
       if (message.error) {
-        throw Object.assign(new Error(message.error), { position: message.position });
+        throw Object.assign(new Error(message.error), { position: message.position, isAnswer: true });
       }
+      pendingStatementCount = message.statementCount ?? pendingStatementCount - (message.tag ? 1 : 0);
       yield message;
     }
+  }
+  // A coordinator that shuts down can end the response normally.
+  if (pendingStatementCount !== 0) {
+    throwConnectionError();
   }
 }
 
 /**
  * Yields the messages of a script as they arrive, and throws its error. A subscription that loses its connection yields
- * `{ interruption }` and continues after its last row. No other statement is repeated.
+ * `{ interruption }` and continues after its last row. No other statement is repeated. An error has
+ * `isAnswer` if the coordinator reported it, so that no later statement has run.
  */
 export async function* executeSql(script, signal) {
   let subscription;

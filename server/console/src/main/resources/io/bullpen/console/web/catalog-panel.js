@@ -15,11 +15,13 @@ export function createCatalogPanel(onChoose) {
   const examples = createBlock("toolbar");
   const list = createBlock("scroll relations");
   const createButton = (title, sql) => createElement("button", { onclick: () => onChoose(sql) }, title);
+  let shownJson;
 
   function createDetails({ name, kind, columns }) {
+    const id = `relation-${name}`;
     return createElement(
       "details",
-      {},
+      { id, open: document.getElementById(id)?.open },
       createElement("summary", {}, ...createLabel(name, kind)),
       ...columns.map((column) => createBlock("", ...createLabel(column.name, column.type))),
       createButton("Select rows", formatPreview(name)),
@@ -30,8 +32,14 @@ export function createCatalogPanel(onChoose) {
     element: createBlock("stack", createCard("Examples", examples), createCard("Tables, views and queries", list)),
     async loadRelations(signal) {
       const relations = await fetchJson("relations", signal);
+      const json = JSON.stringify(relations);
+      if (json === shownJson) {
+        return;
+      }
+      shownJson = json;
+      const details = relations.map(createDetails);
       examples.replaceChildren(...listExamples(relations).map(([title, sql]) => createButton(title, sql)));
-      list.replaceChildren(...(relations.length > 0 ? relations.map(createDetails) : ["There is no table yet."]));
+      list.replaceChildren(...(details.length > 0 ? details : ["There is no table yet."]));
     },
   };
 }

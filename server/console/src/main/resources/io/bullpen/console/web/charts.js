@@ -1,7 +1,9 @@
-import { createBlock, formatCompact } from "./dom.js";
+import { createBlock, formatCompact, formatCount } from "./dom.js";
 
 /** The colors of the lines after the first five, which have those of the page. */
 const EXTRA_COLORS = ["#ffffff", "#20e3f0", "#c6f24e", "#ff5fd2", "#c4703a", "#4a5cff", "#7d8a5c"];
+
+const MAX_TOOLTIP_LINE_COUNT = 12;
 
 const charts = new Map();
 const resizeObserver = new ResizeObserver((entries) => {
@@ -61,10 +63,10 @@ export function drawChart(element, option) {
       itemHeight: 4,
       itemWidth: 14,
     },
-    // The default render mode builds the tooltip from HTML.
     tooltip: {
       trigger: "axis",
-      renderMode: "richText",
+      className: "tooltip",
+      formatter: createTooltip,
       confine: true,
       backgroundColor: getColor("border"),
       borderWidth: 0,
@@ -72,6 +74,19 @@ export function drawChart(element, option) {
     },
   };
   charts.get(element).setOption({ ...defaults, ...option }, { replaceMerge: ["series", "xAxis", "yAxis"] });
+}
+
+/** Shows the `description` of each data item. The library's own tooltips round values and parse names as markup. */
+function createTooltip(items) {
+  const lines = items.slice(0, MAX_TOOLTIP_LINE_COUNT).map(({ data }) => createBlock("", data.description));
+  return createBlock("", ...lines, items.length > lines.length ? `and ${items.length - lines.length} more` : "");
+}
+
+/** Discards the series of the chart in `element`, and which of them the user has hidden. */
+export function clearChart(element) {
+  charts.get(element)?.dispose();
+  charts.delete(element);
+  resizeObserver.unobserve(element);
 }
 
 /** `gettersByName` has, for each line, the function from a sample to its value. */
@@ -82,16 +97,27 @@ export function drawSamples(element, samples, gettersByName) {
     series: Object.entries(gettersByName).map(([name, getValue]) => ({
       ...createLineSeries(
         name,
-        samples.map((sample) => [sample.epochMillis, getValue(sample)]),
+        samples.map((sample) => ({
+          value: [sample.epochMillis, getValue(sample)],
+          description: `${new Date(sample.epochMillis).toISOString().slice(11, 19)} ${name}: ${formatFigure(getValue(sample))}`,
+        })),
       ),
       areaStyle: { opacity: 0.1 },
     })),
   });
 }
 
+function formatFigure(value) {
+  return value === null ? "unknown" : formatCount(value);
+}
+
 /** A bar is `{ label, value, color? }`. */
 export function drawBars(element, bars) {
-  const data = bars.map(({ value, color = "accent" }) => ({ value, itemStyle: { color: getColor(color) } }));
+  const data = bars.map(({ label, value, color = "accent" }) => ({
+    value,
+    description: `${label}: ${formatFigure(value)}`,
+    itemStyle: { color: getColor(color) },
+  }));
   drawChart(element, {
     xAxis: { type: "category", data: bars.map((bar) => bar.label) },
     yAxis: createCountAxis(),

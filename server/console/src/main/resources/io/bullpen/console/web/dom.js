@@ -30,12 +30,9 @@ export function createEditorLink(sql, text) {
 /** Returns a search field, whose `matchesText` is true for a text that has each of its words. */
 export function createFilter(placeholder, oninput) {
   const element = createElement("input", { type: "search", ariaLabel: "Filter", placeholder, oninput });
-  const matchesText = (text) =>
-    element.value
-      .toLowerCase()
-      .split(" ")
-      .every((word) => text.toLowerCase().includes(word));
-  return { element, matchesText };
+  const listWords = () => element.value.toLowerCase().split(" ");
+  const matchesText = (text) => listWords().every((word) => text.toLowerCase().includes(word));
+  return { element, listWords, matchesText };
 }
 
 /** A title or a cell is a node, a string, a number or null. */
@@ -60,17 +57,31 @@ export function createTable(
 }
 
 function formatCell(cell) {
-  return typeof cell === "number" ? cell.toLocaleString("en") : (cell ?? "");
+  return typeof cell === "number" ? cell.toLocaleString("en", { maximumFractionDigits: 6 }) : (cell ?? "");
 }
 
-/** Skips the update while the user clicks or has selected text in `container`, which it would cancel. */
+/**
+ * Replaces only the nodes that differ, so a selection, a click or the focus in the others survives. A node that stays
+ * keeps its event handlers.
+ */
 export function updateChildren(container, ...children) {
-  const selection = getSelection();
-  if (!container.matches(":active") && (selection.isCollapsed || !container.contains(selection.anchorNode))) {
-    const focusedId = container.contains(document.activeElement) ? document.activeElement.id : "";
-    container.replaceChildren(...children);
-    document.getElementById(focusedId)?.focus({ preventScroll: true });
+  const oldNodes = [...container.childNodes];
+  for (const [index, child] of children.entries()) {
+    const node = child instanceof Node ? child : new Text(child);
+    const oldNode = oldNodes[index];
+    if (!oldNode) {
+      container.append(node);
+    } else if (!oldNode.cloneNode().isEqualNode(node.cloneNode())) {
+      oldNode.replaceWith(node);
+    } else if (!oldNode.isEqualNode(node)) {
+      updateChildren(oldNode, ...node.childNodes);
+    }
+  }
+  for (const oldNode of oldNodes.slice(children.length)) {
+    oldNode.remove();
   }
 }
+
+export const formatCount = new Intl.NumberFormat("en").format;
 
 export const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;

@@ -1,11 +1,13 @@
+import { ANSWER_TIMEOUT_SECONDS } from "./api.js";
 import { disposeCharts } from "./charts.js";
-import { createElement } from "./dom.js";
+import { createBlock, createElement } from "./dom.js";
 import { openEditor } from "./pages/editor.js";
 import { openOverview } from "./pages/overview.js";
 import { openQueries } from "./pages/queries.js";
 import { openSideOutputs } from "./pages/side-outputs.js";
 import { openWatermarks } from "./pages/watermarks.js";
 import { openWorkers } from "./pages/workers.js";
+import { takeAbandonmentNote } from "./script-progress.js";
 
 /**
  * `open(argument, signal)` returns `{ elements, refresh?, intervalMillis? }` for the URL `#page/argument`. The signal
@@ -20,9 +22,6 @@ const PAGES = [
   { path: "sql", title: "SQL", open: openEditor },
 ];
 
-/** A paused or unreachable coordinator neither answers a request nor refuses it. */
-const ANSWER_TIMEOUT_SECONDS = 3;
-
 let pageController = new AbortController();
 
 function showPage() {
@@ -31,15 +30,23 @@ function showPage() {
   disposeCharts();
   showFailure("");
 
-  const [path, argument = ""] = location.hash.slice(1).split("/");
+  const [path, ...argumentParts] = location.hash.slice(1).split("/");
   const current = PAGES.find((page) => page.path === path) ?? PAGES[0];
   const links = PAGES.map((page) =>
     createElement("a", { href: `#${page.path}`, ariaCurrent: page === current ? "page" : null }, page.title),
   );
-  const view = current.open(decodeURIComponent(argument), pageController.signal);
+  const note = takeAbandonmentNote();
+  const view = current.open(decodeArgument(argumentParts.join("/")), pageController.signal);
   document.querySelector("nav").replaceChildren(...links);
-  document.querySelector("main").replaceChildren(...view.elements);
+  document
+    .querySelector("main")
+    .replaceChildren(...(note ? [createBlock("banner warning", note)] : []), ...view.elements);
   refreshUntilAborted(view, pageController.signal);
+}
+
+/** Unlike `decodeURIComponent`, this keeps a percent sign that starts no escape sequence. */
+function decodeArgument(text) {
+  return new URLSearchParams(`argument=${text.replace(/[+&]/g, encodeURIComponent)}`).get("argument");
 }
 
 async function refreshUntilAborted({ refresh, intervalMillis = 1000 }, signal) {
@@ -50,17 +57,25 @@ async function refreshUntilAborted({ refresh, intervalMillis = 1000 }, signal) {
         () => signal.aborted || showFailure(`the coordinator has not answered since ${requestTime}`),
         ANSWER_TIMEOUT_SECONDS * 1000,
       );
-      try {
-        await refresh();
-        showFailure("");
-      } catch (error) {
-        showFailure(signal.aborted ? "" : error.message);
-      } finally {
-        clearTimeout(timeout);
+      const cause = await refresh().then(
+        () => "",
+        (error) => error.message,
+      );
+      clearTimeout(timeout);
+      if (!signal.aborted) {
+        showFailure(cause);
       }
     }
-    await new Promise((resolve) => setTimeout(resolve, intervalMillis));
+    await waitForNextRefresh(intervalMillis);
   }
+}
+
+/** A hidden tab is not refreshed, so it must not wait for the interval once it is visible. */
+function waitForNextRefresh(intervalMillis) {
+  const { promise, resolve } = Promise.withResolvers();
+  setTimeout(resolve, intervalMillis);
+  document.addEventListener("visibilitychange", resolve);
+  return promise.then(() => document.removeEventListener("visibilitychange", resolve));
 }
 
 function showFailure(cause) {

@@ -1,19 +1,32 @@
 import { isNumeric } from "./api.js";
-import { drawChart } from "./charts.js";
-import { createBlock, createCard, createElement, updateChildren } from "./dom.js";
-import { createCandlestickOption, createLineOption, createResultTable, groupPoints } from "./results.js";
+import { clearChart, drawChart } from "./charts.js";
+import { createBlock, createCard, createElement, formatCount, updateChildren } from "./dom.js";
+import {
+  createCandlestickOption,
+  createLineOption,
+  createResultTable,
+  describeTimeColumn,
+  groupPoints,
+  isDefaultKey,
+} from "./results.js";
 
 const MAX_ROW_COUNT = 10_000;
 const MAX_TABLE_ROW_COUNT = 500;
+const MAX_FINITE_TABLE_ROW_COUNT = 1000;
 const SCROLL_TOLERANCE_PIXELS = 20;
 
-/** The newest rows of the last statement that had any, as a table or a chart. */
+/** The last result of a script, as a table or a chart: the last rows of a subscription, or else the first rows. */
 export class ResultView {
   #columns = [];
   #rows = [];
   #totalRowCount = 0;
   #changed = false;
   #live = false;
+  /** One of "running", "complete" and "incomplete". */
+  #state = "complete";
+  #keyIndexes = new Set();
+  #numericIndexes = [];
+  #keyColumns = createElement("span", { hidden: true });
   #mode = this.#createSelect("Display", "Table", "Line chart", "Candlestick chart");
   #valueColumn = Object.assign(this.#createSelect("Value column"), { hidden: true });
   #summary = createElement("span", { className: "muted" });
@@ -26,23 +39,46 @@ export class ResultView {
   #chart = createElement("div", { className: "chart tall", hidden: true });
   element = createCard(
     "Results",
-    createBlock("toolbar", this.#mode, this.#valueColumn, this.#summary),
+    createBlock("toolbar", this.#mode, this.#valueColumn, this.#keyColumns, this.#summary),
     this.#table,
     this.#chart,
   );
 
+  clearResult() {
+    this.startResult([], false);
+    this.endResult(true);
+  }
+
   startResult(columns, live) {
+    this.#state = "running";
     this.#live = live;
     this.#columns = columns;
     this.#rows = [];
     this.#totalRowCount = 0;
     this.#changed = true;
     this.#table.replaceChildren();
-    this.#valueColumn.replaceChildren(...columns.filter(isNumeric).map(({ name }) => new Option(name, name)));
+    clearChart(this.#chart);
+    const indexes = [...columns.keys()].filter(
+      (index) => columns[index].type !== "TIMESTAMP" && columns[index].name !== "bullpen_position",
+    );
+    this.#keyIndexes = new Set(indexes.filter((index) => isDefaultKey(columns, index)));
+    this.#keyColumns.replaceChildren("Key columns:", ...indexes.map((index) => this.#createKeyCheckbox(index)));
+    this.#numericIndexes = indexes.filter((index) => isNumeric(columns[index]));
+    this.#valueColumn.replaceChildren(...this.#numericIndexes.map((index) => new Option(columns[index].name)));
+    this.#valueColumn.selectedIndex = this.#numericIndexes.findIndex((index) => !this.#keyIndexes.has(index));
+  }
+
+  /** Has no effect on a result that has already ended. */
+  endResult(complete) {
+    if (this.#state === "running") {
+      this.#state = complete ? "complete" : "incomplete";
+      this.#changed = true;
+      this.renderChanges();
+    }
   }
 
   appendRows(rows) {
-    this.#rows = this.#rows.concat(rows).slice(-MAX_ROW_COUNT);
+    this.#rows = this.#limitRows(this.#rows.concat(rows), MAX_ROW_COUNT);
     this.#totalRowCount += rows.length;
     this.#changed = true;
   }
@@ -55,8 +91,32 @@ export class ResultView {
     this.#table.hidden = this.#mode.value !== "Table";
     this.#chart.hidden = !this.#table.hidden || this.#columns.length === 0;
     this.#valueColumn.hidden = this.#mode.value !== "Line chart";
-    const note = this.#chart.hidden ? this.#renderTable() : this.#renderChart();
-    this.#summary.textContent = `Rows: ${this.#totalRowCount.toLocaleString("en")}. ${note}`;
+    this.#keyColumns.hidden = this.#chart.hidden;
+    const notes = this.#chart.hidden ? [this.#renderTable()] : this.#renderChart();
+    this.#summary.className = this.#state === "incomplete" ? "warning" : "muted";
+    this.#summary.textContent = [`Rows: ${formatCount(this.#totalRowCount)}.`, this.#describeState(), ...notes]
+      .filter(Boolean)
+      .join(" ");
+  }
+
+  #describeState() {
+    if (this.#live) {
+      return this.#state === "running" ? "" : "The subscription has stopped; later rows are missing.";
+    }
+    return {
+      running: "The statement is still running.",
+      incomplete: "The result is incomplete, because the statement did not finish.",
+    }[this.#state];
+  }
+
+  #limitRows(rows, maxCount) {
+    return this.#live ? rows.slice(-maxCount) : rows.slice(0, maxCount);
+  }
+
+  #describeLimit(subject, rowCount) {
+    return rowCount < this.#totalRowCount
+      ? `${subject} the ${this.#live ? "last" : "first"} ${formatCount(rowCount)}.`
+      : "";
   }
 
   #renderTable() {
@@ -64,36 +124,53 @@ export class ResultView {
     if (this.#live && scrollHeight - scrollTop - clientHeight > SCROLL_TOLERANCE_PIXELS) {
       return "Scroll to the end to follow new rows.";
     }
-    updateChildren(this.#table, createResultTable(this.#columns, this.#rows.slice(-MAX_TABLE_ROW_COUNT)));
+    const rows = this.#limitRows(this.#rows, this.#live ? MAX_TABLE_ROW_COUNT : MAX_FINITE_TABLE_ROW_COUNT);
+    updateChildren(this.#table, createResultTable(this.#columns, rows));
     if (this.#live) {
       this.#table.scrollTop = this.#table.scrollHeight;
     }
-    return this.#totalRowCount > MAX_TABLE_ROW_COUNT ? `The table shows the last ${MAX_TABLE_ROW_COUNT}.` : "";
+    return this.#describeLimit("The table shows", rows.length);
   }
 
   #renderChart() {
     try {
-      const pointsByKey = groupPoints(this.#columns, this.#rows);
-      const valueIndex = this.#columns.findIndex((column) => column.name === this.#valueColumn.value);
-      const option =
+      const keyIndexes = [...this.#columns.keys()].filter((index) => this.#keyIndexes.has(index));
+      const pointsByKey = groupPoints(this.#columns, this.#rows, keyIndexes);
+      const { notes, ...option } =
         this.#mode.value === "Line chart"
-          ? createLineOption(pointsByKey, valueIndex)
+          ? createLineOption(pointsByKey, this.#columns, this.#numericIndexes[this.#valueColumn.selectedIndex])
           : createCandlestickOption(pointsByKey, this.#columns);
       drawChart(this.#chart, option);
-      return option.series.length < pointsByKey.size
-        ? `The chart shows ${option.series.length} of ${pointsByKey.size} keys; choose keys with WHERE.`
-        : "";
+      return [
+        this.#describeLimit("The chart uses", this.#rows.length),
+        describeTimeColumn(this.#columns, this.#rows),
+        ...notes,
+      ];
     } catch (error) {
       this.#chart.hidden = true;
-      return error.message;
+      return [error.message];
     }
   }
 
-  #createSelect(ariaLabel, ...values) {
+  #redrawResult() {
+    clearChart(this.#chart);
+    this.#changed = true;
+    this.renderChanges();
+  }
+
+  #createKeyCheckbox(index) {
     const onchange = () => {
-      this.#changed = true;
-      this.renderChanges();
+      if (!this.#keyIndexes.delete(index)) {
+        this.#keyIndexes.add(index);
+      }
+      this.#redrawResult();
     };
+    const checkbox = createElement("input", { type: "checkbox", checked: this.#keyIndexes.has(index), onchange });
+    return createElement("label", {}, " ", checkbox, this.#columns[index].name);
+  }
+
+  #createSelect(ariaLabel, ...values) {
+    const onchange = () => this.#redrawResult();
     return createElement("select", { ariaLabel, onchange }, ...values.map((value) => new Option(value)));
   }
 }

@@ -1,14 +1,21 @@
 import { createBlock, createElement } from "./dom.js";
 
 const DRAFT_KEY = "draft";
+const PREVIOUS_DRAFTS_KEY = "previousDrafts";
 
 /** A browser may write session storage to disk, so a draft that can hold a credential stays in memory. */
 const CREDENTIAL_PATTERN = /password|(create|alter)\s+user|'properties\.|'schema-registry/i;
 
 let draftSql = sessionStorage.getItem(DRAFT_KEY) ?? "";
 
+/** The drafts that links have replaced, oldest first. */
+let previousDrafts = JSON.parse(sessionStorage.getItem(PREVIOUS_DRAFTS_KEY) ?? "[]");
+
 /** A text area with line numbers, whose text outlasts a reload of the tab. */
-export function createSqlInput(initialSql, onSubmit) {
+export function createSqlInput(initialSql, onSubmit, onSelectionChange) {
+  savePreviousDrafts(
+    [...new Set([...previousDrafts, draftSql])].filter((sql) => sql && sql !== (initialSql || draftSql)),
+  );
   const lineNumbers = createElement("pre", { className: "muted", ariaHidden: true });
   const input = createElement("textarea", {
     ariaLabel: "SQL",
@@ -20,7 +27,9 @@ export function createSqlInput(initialSql, onSubmit) {
     oninput: () => {
       saveDraft(input.value);
       renderLineNumbers();
+      onSelectionChange(hasSelection());
     },
+    onselectionchange: () => onSelectionChange(hasSelection()),
     onscroll: renderLineNumbers,
     onkeydown: (event) => {
       if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) {
@@ -28,6 +37,26 @@ export function createSqlInput(initialSql, onSubmit) {
       }
     },
   });
+
+  const hasSelection = () => input.selectionStart < input.selectionEnd;
+  const restoreButton = createElement(
+    "button",
+    { hidden: previousDrafts.length === 0, onclick: restoreDraft },
+    "Restore the previous draft",
+  );
+
+  function restoreDraft() {
+    replaceText(previousDrafts.at(-1));
+    savePreviousDrafts(previousDrafts.slice(0, -1));
+    restoreButton.hidden = previousDrafts.length === 0;
+  }
+
+  function replaceText(sql) {
+    input.focus();
+    input.select();
+    // Unlike an assignment to the value, this command can be undone.
+    document.execCommand("insertText", false, sql);
+  }
 
   function renderLineNumbers() {
     lineNumbers.textContent = input.value
@@ -40,24 +69,29 @@ export function createSqlInput(initialSql, onSubmit) {
   renderLineNumbers();
   return {
     element: createBlock("sql-input", lineNumbers, input),
-    getText: () => input.value,
-    replaceText(sql) {
-      input.focus();
-      input.select();
-      // Unlike an assignment to the value, this command can be undone.
-      document.execCommand("insertText", false, sql);
+    restoreButton,
+    /** Returns the whole `text`, and the `sql` to run with its `offset` in that text. */
+    getScript() {
+      const [start, end] = hasSelection() ? [input.selectionStart, input.selectionEnd] : [0, input.value.length];
+      return { text: input.value, sql: input.value.slice(start, end), offset: start };
     },
-    selectCharacter({ index, line, column }) {
+    replaceText,
+    moveCaret({ index, line, column }) {
       const { lineHeight, fontSize } = getComputedStyle(input);
       const characterWidth = 0.6 * Number.parseFloat(fontSize);
       input.focus();
-      input.setSelectionRange(index, index + 1);
+      input.setSelectionRange(index, index);
       input.scrollTo(
         column * characterWidth - input.clientWidth / 2,
         line * Number.parseFloat(lineHeight) - input.clientHeight / 2,
       );
     },
   };
+}
+
+function savePreviousDrafts(drafts) {
+  previousDrafts = drafts;
+  sessionStorage.setItem(PREVIOUS_DRAFTS_KEY, JSON.stringify(drafts.filter((sql) => !CREDENTIAL_PATTERN.test(sql))));
 }
 
 function saveDraft(sql) {

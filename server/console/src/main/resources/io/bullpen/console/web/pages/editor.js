@@ -1,18 +1,21 @@
-import { executeSql } from "../api.js";
+import { ANSWER_TIMEOUT_SECONDS, executeSql } from "../api.js";
 import { createCatalogPanel } from "../catalog-panel.js";
 import { createBlock, createCard, createElement } from "../dom.js";
 import { ResultView } from "../result-view.js";
+import { clearAbandonmentNote, ScriptProgress } from "../script-progress.js";
 import { createSqlInput, locateCharacter } from "../sql-input.js";
+
+const RENDER_INTERVAL_MILLIS = 300;
 
 /** Any site can link here, so `initialSql` runs only when the user asks. */
 export function openEditor(initialSql, pageSignal) {
   const result = new ResultView();
   const messages = createElement("div", { className: "scroll", role: "log" });
   const interruptionNote = createElement("div", { className: "warning", role: "status" });
-  const input = createSqlInput(initialSql, runScript);
+  const input = createSqlInput(initialSql, runScript, (hasSelection) => {
+    runButton.textContent = hasSelection ? "Run selection" : "Run";
+  });
   const catalog = createCatalogPanel(input.replaceText);
-  let statementCount = 0;
-  let statementCountAtLoad;
   let runningScript;
   // `detail` is 2 for the second click of a double click, before which a short script has already ended.
   const runButton = createElement(
@@ -27,24 +30,40 @@ export function openEditor(initialSql, pageSignal) {
   );
 
   async function runScript() {
-    const script = { sql: input.getText(), controller: new AbortController() };
+    const script = {
+      ...input.getScript(),
+      controller: new AbortController(),
+      lastAnswerMillis: performance.now(),
+    };
     if (script.sql === runningScript?.sql) {
       return;
     }
+    messages.replaceChildren();
+    showWarning(runningScript?.progress.describeInterruption("The previous script was cut short"));
     runningScript?.controller.abort();
+    script.progress = new ScriptProgress();
     setRunningScript(script);
     const signal = AbortSignal.any([pageSignal, script.controller.signal]);
-    messages.replaceChildren();
-    result.startResult([], false);
-    try {
-      await showMessages(executeSql(script.sql, signal));
-    } catch (error) {
-      if (!signal.aborted) {
-        showError(script.sql, error);
-      }
+    result.clearResult();
+    const error = await showMessages(script, signal).catch((failure) => failure);
+    if (runningScript !== script || pageSignal.aborted) {
+      return;
     }
-    if (runningScript === script) {
-      setRunningScript(undefined);
+    if (error && !signal.aborted) {
+      showError(script, error);
+    }
+    if (error && (signal.aborted || !error.isAnswer)) {
+      showWarning(script.progress.describeInterruption("The script was cut short"));
+    }
+    clearAbandonmentNote();
+    result.endResult(false);
+    setRunningScript(undefined);
+  }
+
+  function showWarning(text) {
+    if (text) {
+      messages.append(createBlock("warning", text));
+      messages.scrollTop = messages.scrollHeight;
     }
   }
 
@@ -54,10 +73,15 @@ export function openEditor(initialSql, pageSignal) {
     interruptionNote.textContent = "";
   }
 
-  async function showMessages(script) {
+  async function showMessages(script, signal) {
     let shownColumns;
     let live = false;
-    for await (const { columns, rows, notice, tag, subscription, interruption } of script) {
+    for await (const message of executeSql(script.sql, signal)) {
+      const { columns, rows, notice, tag, subscription, interruption, statementCount } = message;
+      script.progress.recordMessage(message);
+      if (!interruption) {
+        script.lastAnswerMillis = performance.now();
+      }
       interruptionNote.textContent = interruption ? `Reconnecting to continue after the last row: ${interruption}` : "";
       live ||= Boolean(subscription);
       if (rows) {
@@ -68,45 +92,54 @@ export function openEditor(initialSql, pageSignal) {
         }
         result.appendRows(rows);
       } else if (notice) {
-        messages.append(createBlock("warning", notice));
+        showWarning(notice);
+      } else if (statementCount === 0) {
+        showWarning("There is no statement to run.");
       } else if (tag) {
         shownColumns = undefined;
-        statementCount++;
+        result.endResult(true);
         messages.append(createBlock("success", tag));
       }
     }
   }
 
-  function showError(sql, { message, position }) {
-    const character = position > 0 && locateCharacter(sql, position - 1);
+  function showError({ sql, text, offset }, { message, position }) {
+    const character = position > 0 && locateCharacter(text, offset + position - 1);
     messages.append(
       createBlock("error", character ? `Line ${character.line}, column ${character.column}: ` : "", message),
     );
-    if (character && sql === input.getText()) {
-      input.selectCharacter(character);
+    messages.scrollTop = messages.scrollHeight;
+    // A selection must stay, or the next run would include the statements around it.
+    if (character && sql === text && text === input.getScript().sql) {
+      input.moveCaret(character);
     }
   }
 
   async function refresh() {
-    result.renderChanges();
-    const count = statementCount;
-    if (count !== statementCountAtLoad) {
-      await catalog.loadRelations(pageSignal);
-      statementCountAtLoad = count;
+    await catalog.loadRelations(pageSignal);
+    // The coordinator sends keepalives while a script runs.
+    if (runningScript && performance.now() - runningScript.lastAnswerMillis > ANSWER_TIMEOUT_SECONDS * 1000) {
+      throw new Error("the coordinator does not answer on the connection of the running script");
     }
   }
 
-  const hint = createElement("span", { className: "muted" }, "Ctrl+Enter runs the script.");
+  const renderTimer = setInterval(() => document.hidden || result.renderChanges(), RENDER_INTERVAL_MILLIS);
+  pageSignal.addEventListener("abort", () => clearInterval(renderTimer));
+
+  const hint = createElement(
+    "span",
+    { className: "muted" },
+    "Ctrl+Enter runs the selected text, or else the whole script.",
+  );
   const editor = createCard(
     "SQL",
     input.element,
-    createBlock("toolbar", runButton, stopButton, hint),
+    createBlock("toolbar", runButton, stopButton, input.restoreButton, hint),
     messages,
     interruptionNote,
   );
   return {
     elements: [createBlock("editor-layout", createBlock("stack", editor, result.element), catalog.element)],
     refresh,
-    intervalMillis: 300,
   };
 }

@@ -79,7 +79,7 @@ function createWorkerTile(workers) {
 }
 
 function createTiles({ samples, queryCount }) {
-  const sample = samples.at(-1);
+  const sample = samples.at(-1) ?? { latencyMillis: null };
   const values = {
     "Records per second": sample.acceptedRate,
     "Results per second": sample.outputRate,
@@ -87,7 +87,7 @@ function createTiles({ samples, queryCount }) {
     "Late per second": sample.lateRate,
     Queries: queryCount,
   };
-  return Object.entries(values).map(([title, value]) =>
+  return Object.entries(values).map(([title, value = null]) =>
     createCard(title, createBlock("figure", value === null ? "–" : formatCompact(value))),
   );
 }

@@ -14,11 +14,12 @@ export function openSideOutputs(_, signal) {
   const chart = createChartBlock();
   const table = createBlock("scroll");
   const filter = createFilter("Filter by table, reason or column=value", renderRows);
+  const limitNote = createBlock("muted", "Only the last 200 offsets of each side output are listed and searched.");
   let records = [];
 
   function renderRows() {
     const rows = records
-      .filter((record) => filter.matchesText(formatRecord(record)))
+      .filter((record) => filter.listWords().every((word) => matchesWord(record, word)))
       .map((record) => [
         record.table,
         record.partition,
@@ -47,7 +48,7 @@ export function openSideOutputs(_, signal) {
   return {
     elements: [
       createCard("Late and rejected records per second", chart),
-      createCard("Newest records", createBlock("toolbar", filter.element), table),
+      createCard("Newest records", createBlock("toolbar", filter.element, limitNote), table),
     ],
     refresh,
     intervalMillis: 3000,
@@ -58,13 +59,17 @@ function createField({ column, text }) {
   return [createElement("span", { className: "muted" }, `${column}=`), `${text} `];
 }
 
-function formatRecord({ table, partition, reason, detail, rawValue, fields }) {
-  return [
-    table,
-    `partition=${partition}`,
-    reason,
-    detail,
-    rawValue,
-    ...fields.map(({ column, text }) => `${column}=${text}`),
-  ].join(" ");
+/** `word` is in lower case. */
+function matchesWord({ table, partition, offset, reason, detail, rawValue, fields }, word) {
+  if (word === "late" || word === "rejected") {
+    return (word === "late") === (reason === "late");
+  }
+  const terms = [
+    ...Object.entries({ table, partition, offset, reason }),
+    ...fields.map(({ column, text }) => [column, text]),
+  ].map(([name, value]) => `${name}=${value}`.toLowerCase());
+  // A word has no spaces, so it can name only the first word of a value, such as the date of a timestamp.
+  return /.=./.test(word)
+    ? terms.some((term) => `${term} `.startsWith(`${word} `))
+    : [...terms, detail, rawValue].join(" ").toLowerCase().includes(word);
 }
