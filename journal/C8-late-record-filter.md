@@ -1,6 +1,6 @@
 # C8: The filter and order of late records are wrong
 
-- State: partly fixed
+- State: fixed
 - Test: `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection`
 - Found by: the independent test of the console
 
@@ -8,3 +8,6 @@
 `name=value` now matches a whole value or its first word, and `late` and `rejected` choose the side output. The page says that it has only the last 200 offsets.
 
 The bug has no script. Its cases in `fidelity.js`: "filter matches whole values and kinds of records".
+
+The records were listed topic by topic. They are now sorted by the time at which they were written, which has a column
+("newest record of all side outputs comes first" in `running.js`).

@@ -159,7 +159,15 @@ testPage("silent subscription is reported as stale", "sql", async (page) => {
 });
 
 testPage("filter matches whole values and kinds of records", "sql", async (page) => {
-  const record = { table: "latest", offset: 0, detail: "", fields: [], rawValue: "", watermark: "" };
+  const record = {
+    table: "latest",
+    offset: 0,
+    writeEpochMillis: 0,
+    detail: "",
+    fields: [],
+    rawValue: "",
+    watermark: "",
+  };
   const json = [1, 10, 11].map((partition) => ({ ...record, partition, reason: partition < 11 ? "late" : "invalid" }));
   await page.route("**/api/side-outputs", (route) => route.fulfill({ json }));
   await page.getByRole("link", { name: "Late records" }).click();

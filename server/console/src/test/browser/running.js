@@ -62,6 +62,13 @@ testPage("late and rejected records are text", "late", async (page) => {
   await assertMarkupIsText(page, "td");
 });
 
+testPage("newest record of all side outputs comes first", "late", async (page) => {
+  await page.locator("tbody tr").nth(2).waitFor();
+  assert.equal(await page.locator("th").last().textContent(), "Written");
+  const times = await page.locator("td:last-child").allTextContents();
+  assert.deepEqual(times, times.toSorted().reverse());
+});
+
 testPage("late Avro record is decoded and found by the filter", "late", async (page) => {
   await waitForText(page, "td", "trades");
   await page.getByLabel("Filter").fill("symbol=stale");

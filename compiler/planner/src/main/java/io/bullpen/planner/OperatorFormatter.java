@@ -146,6 +146,11 @@ final class OperatorFormatter {
         };
     }
 
+    /** The lines and indentation of a plan are its structure, which a literal or a quoted name must not change. */
+    static String escapeLineBreaks(String line) {
+        return line.replace("\r", "\\r").replace("\n", "\\n");
+    }
+
     private void labelRanks(ColumnReference rowNumber) {
         for (RankFunction function : RankFunction.values()) {
             labelsByColumnName.put(

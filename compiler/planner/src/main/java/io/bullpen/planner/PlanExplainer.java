@@ -75,7 +75,7 @@ final class PlanExplainer {
                 .append(formatOperatorGroup())
                 .append("Result partitions: " + query.partitionCount() + "\n");
         formatTree(nodesById.lastEntry().getValue(), headingsByNodeId, actualsByNodeId)
-                .forEach(line -> text.append(line + "\n"));
+                .forEach(line -> text.append(OperatorFormatter.escapeLineBreaks(line) + "\n"));
         return text.toString();
     }
 

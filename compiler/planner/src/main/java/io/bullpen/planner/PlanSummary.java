@@ -28,7 +28,8 @@ final class PlanSummary {
             PhysicalNode source = summary.remainingSources.remove();
             Map<String, Integer> countsByOperator = new TreeMap<>();
             summary.countConsumers(source, countsByOperator);
-            lines.add(summary.formatter.formatOperator(source.operator()) + " feeds " + countsByOperator);
+            lines.add(OperatorFormatter.escapeLineBreaks(summary.formatter.formatOperator(source.operator()))
+                    + " feeds " + countsByOperator);
         }
         return lines;
     }

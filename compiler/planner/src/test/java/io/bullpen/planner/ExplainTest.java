@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +24,17 @@ class ExplainTest {
     private static final PlanChoices SPLIT_SYMBOLS = PlanChoices.NONE.withKeySplits(List.of(
             new KeySplit("symbol", List.of(new KeySplit.SplitKey("A", 0.5), new KeySplit.SplitKey("B", 0.08)))));
     private static final Path DIRECTORY = Path.of("src", "test", "resources", "explain");
+
+    @Test
+    void keepsLiteralWithLineBreakOnLineOfItsOperator() throws IOException {
+        List<StandingQuery> queries = new TestCatalog("")
+                .createQueries("CREATE QUERY q AS SELECT symbol FROM trades WHERE symbol <> 'a\r\nb'", Long.MIN_VALUE);
+        PlanningContext context = new PlanningContext(
+                queries.getFirst().plan().findStream(), queries, PlanChoices.NONE, StreamStatistics.ASSUMED);
+
+        assertThat(Planner.explainQuery(queries.getFirst(), context, Map.of()).lines())
+                .anyMatch(line -> line.contains("Filter") && line.contains("'a\\r\\nb'"));
+    }
 
     @ParameterizedTest
     @ValueSource(

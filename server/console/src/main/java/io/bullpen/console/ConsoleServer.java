@@ -45,8 +45,7 @@ public final class ConsoleServer implements AutoCloseable {
                     addRoutes(config.routes);
                 })
                 .start();
-        var _ = sampler.scheduleWithFixedDelay(
-                () -> history.addSample(backend.clock().millis(), backend.listDataflows()), 0, 1, TimeUnit.SECONDS);
+        var _ = sampler.scheduleWithFixedDelay(this::recordSample, 0, 1, TimeUnit.SECONDS);
     }
 
     public int getPort() {
@@ -57,6 +56,13 @@ public final class ConsoleServer implements AutoCloseable {
     public void close() {
         sampler.shutdownNow();
         server.stop();
+    }
+
+    /** A standby receives no reports, so its samples would show an idle cluster after a takeover. */
+    private void recordSample() {
+        if (backend.control().isLeader()) {
+            history.addSample(backend.clock().millis(), backend.listDataflows());
+        }
     }
 
     private void addRoutes(RoutesConfig routes) {

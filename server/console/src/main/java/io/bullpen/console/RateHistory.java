@@ -1,5 +1,6 @@
 package io.bullpen.console;
 
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
@@ -36,16 +37,16 @@ final class RateHistory {
      * Rates are per second. A source record counts once, however many dataflows read it.
      *
      * @param latencyMillis the age of the oldest committed event time of a primary dataflow, or null if none is known
-     * @param lagRecords the source records that some dataflow has not yet read
+     * @param lagRecords the source records that some dataflow has not yet read, or null if a task does not report
      */
     record Sample(
             long epochMillis,
-            long acceptedRate,
-            long lateRate,
-            long rejectedRate,
-            long outputRate,
+            double acceptedRate,
+            double lateRate,
+            double rejectedRate,
+            double outputRate,
             @Nullable Long latencyMillis,
-            long lagRecords) {}
+            @Nullable Long lagRecords) {}
 
     private record Reading(long epochMillis, RecordCounts input, long outputCount) {}
 
@@ -69,12 +70,12 @@ final class RateHistory {
         double seconds = Math.max(1, epochMillis - oldest.epochMillis()) / 1e3;
         Sample sample = new Sample(
                 epochMillis,
-                Math.round(input.accepted() / seconds),
-                Math.round(input.late() / seconds),
-                Math.round(input.rejected() / seconds),
-                Math.round((outputTotal - oldest.outputCount()) / seconds),
+                input.accepted() / seconds,
+                input.late() / seconds,
+                input.rejected() / seconds,
+                (outputTotal - oldest.outputCount()) / seconds,
                 computeLatencyMillis(dataflows),
-                computeLag(tasks));
+                dataflows.stream().anyMatch(RateHistory::lacksReports) ? null : computeLag(tasks));
         appendBounded(samples, sample, MAX_SAMPLE_COUNT);
     }
 
@@ -110,6 +111,12 @@ final class RateHistory {
                 .flatMap(progress -> Stream.ofNullable(progress.computeLatencyMillis()))
                 .max(Comparator.naturalOrder())
                 .orElse(null);
+    }
+
+    private static boolean lacksReports(DataflowProgress progress) {
+        Generation generation = progress.dataflow().generation();
+        return progress.tasks().size()
+                < (generation == null ? 1 : Math.max(1, generation.tasks().size()));
     }
 
     private static long computeLag(List<TaskStatus> tasks) {

@@ -11,6 +11,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
 import io.javalin.http.ServiceUnavailableResponse;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Reads the newest late and rejected records of every stream. */
+/** Reads the newest late and rejected records of every stream, the last written first. */
 final class SideOutputTail {
     private static final int OFFSET_COUNT = 200;
     private static final int TIMEOUT_SECONDS = 10;
@@ -36,6 +37,7 @@ final class SideOutputTail {
         try {
             return Futures.collectAll(tails).get(TIMEOUT_SECONDS, TimeUnit.SECONDS).stream()
                     .flatMap(List::stream)
+                    .sorted(Comparator.comparingLong(Entry::writeEpochMillis).reversed())
                     .toList();
         } catch (ExecutionException | TimeoutException failure) {
             throw new ServiceUnavailableResponse(
@@ -56,7 +58,8 @@ final class SideOutputTail {
                         partition,
                         tail,
                         record -> entries.add(decoder.decodeEntry(
-                                JSON.decodeValue(Objects.requireNonNull(record.getValue()), SideRecord.class)))))
+                                JSON.decodeValue(Objects.requireNonNull(record.getValue()), SideRecord.class),
+                                record.getTimestampMillis()))))
                 .thenApply(_ -> entries.reversed());
     }
 }

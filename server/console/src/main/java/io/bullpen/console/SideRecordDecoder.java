@@ -37,7 +37,8 @@ final class SideRecordDecoder {
             @Nullable String watermark,
             @Nullable Double latenessMillis,
             List<Field> fields,
-            @Nullable String rawValue) {}
+            @Nullable String rawValue,
+            long writeEpochMillis) {}
 
     record Field(String column, String text) {}
 
@@ -46,7 +47,7 @@ final class SideRecordDecoder {
         decoder = RowDecoder.create(table, history);
     }
 
-    Entry decodeEntry(SideRecord record) {
+    Entry decodeEntry(SideRecord record, long writeEpochMillis) {
         byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
         List<Field> fields = decodeFields(value);
         return new Entry(
@@ -58,7 +59,8 @@ final class SideRecordDecoder {
                 record.watermark(),
                 record.reason().equals("late") ? computeLatenessMillis(record) : null,
                 fields,
-                fields.isEmpty() ? formatRawValue(value) : null);
+                fields.isEmpty() ? formatRawValue(value) : null,
+                writeEpochMillis);
     }
 
     private static double computeLatenessMillis(SideRecord record) {

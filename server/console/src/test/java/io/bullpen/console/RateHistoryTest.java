@@ -27,7 +27,7 @@ class RateHistoryTest {
 
         assertThat(history.listSamples())
                 .extracting(RateHistory.Sample::acceptedRate)
-                .containsExactly(0L, 600L, 300L, 400L);
+                .containsExactly(0.0, 600.0, 300.0, 400.0);
     }
 
     @Test
@@ -48,6 +48,22 @@ class RateHistoryTest {
 
         assertThat(history.listSamples().getLast().acceptedRate()).isEqualTo(600);
         assertThat(history.listSamples().getLast().lagRecords()).isEqualTo(10);
+    }
+
+    @Test
+    void keepsFractionOfLowRate() {
+        addSample(0, 1, 0);
+        addSample(5, 1, 1);
+
+        assertThat(history.listSamples().getLast()).hasFieldOrPropertyWithValue("acceptedRate", 0.2);
+    }
+
+    @Test
+    void reportsUnknownLagWithoutReportsOfTasks() {
+        DataflowEntry dataflow = createProgress(1, 1, 0).dataflow();
+        history.addSample(0, List.of(DataflowProgress.of(dataflow, new ClusterStatus(List.of()))));
+
+        assertThat(history.listSamples().getLast().lagRecords()).isNull();
     }
 
     private void addSample(int second, int generation, long acceptedCount) {

@@ -39,7 +39,15 @@ class SideRecordDecoderTest {
     private static SideRecordDecoder.Entry decodeEntry(String reason, String detail, String value) {
         var create = (Statement.CreateTable) StatementParser.parseStatement(SqlText.of(CREATE_TABLE));
         return new SideRecordDecoder((StreamTable) create.table(), SchemaHistory.EMPTY)
-                .decodeEntry(new SideRecord(
-                        0, 0, reason, detail, "2027-01-08T00:00:02Z", null, value.getBytes(StandardCharsets.UTF_8)));
+                .decodeEntry(
+                        new SideRecord(
+                                0,
+                                0,
+                                reason,
+                                detail,
+                                "2027-01-08T00:00:02Z",
+                                null,
+                                value.getBytes(StandardCharsets.UTF_8)),
+                        0);
     }
 }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *
  * @param lastCompleteCounts by dataflow ID, {@link #listRowCounts} when all of its tasks last reported
  * @param logSilenceMillis the time since the log last answered this coordinator
+ * @param pauseMillis the part of that time in which the control thread of this coordinator did not run
  * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
  * @param epochMillis the leader's clock when it took this view
  */
@@ -27,13 +28,14 @@ public record ClusterStatus(
         List<WorkerStatus> workers,
         Map<Integer, List<RowCounts>> lastCompleteCounts,
         long logSilenceMillis,
+        long pauseMillis,
         Map<Integer, String> failuresByDataflow,
         long epochMillis,
         Map<Integer, QueryFigures> figuresByQuery) {
     private static final int LOG_OUTAGE_MILLIS = 3000;
 
     public ClusterStatus(List<WorkerStatus> workers) {
-        this(workers, Map.of(), 0, Map.of(), 0, Map.of());
+        this(workers, Map.of(), 0, 0, Map.of(), 0, Map.of());
     }
 
     /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
@@ -44,8 +46,13 @@ public record ClusterStatus(
                 .toList();
     }
 
-    /** Returns a message for users if the log does not answer. */
+    /** Returns a message for users if the log does not answer, or this coordinator was unable to ask it. */
     public Optional<String> explainLogOutage() {
+        if (logSilenceMillis >= LOG_OUTAGE_MILLIS && logSilenceMillis - pauseMillis < LOG_OUTAGE_MILLIS) {
+            return Optional.of(
+                    "the coordinator was paused or overloaded for %d s, so its status is out of date; check its host"
+                            .formatted(TimeUnit.MILLISECONDS.toSeconds(pauseMillis)));
+        }
         return logSilenceMillis < LOG_OUTAGE_MILLIS
                 ? Optional.empty()
                 : Optional.of(
@@ -53,18 +60,31 @@ public record ClusterStatus(
                                 .formatted(TimeUnit.MILLISECONDS.toSeconds(logSilenceMillis)));
     }
 
-    public ClusterStatus withLogSilence(long silenceMillis) {
+    public ClusterStatus withLogSilence(long silenceMillis, long includedPauseMillis) {
         return new ClusterStatus(
-                workers, lastCompleteCounts, silenceMillis, failuresByDataflow, epochMillis, figuresByQuery);
+                workers,
+                lastCompleteCounts,
+                silenceMillis,
+                includedPauseMillis,
+                failuresByDataflow,
+                epochMillis,
+                figuresByQuery);
     }
 
     public ClusterStatus withFailures(Map<Integer, String> failures) {
-        return new ClusterStatus(workers, lastCompleteCounts, logSilenceMillis, failures, epochMillis, figuresByQuery);
+        return new ClusterStatus(
+                workers, lastCompleteCounts, logSilenceMillis, pauseMillis, failures, epochMillis, figuresByQuery);
     }
 
     public ClusterStatus withFigures(long nowEpochMillis, Map<Integer, QueryFigures> figures) {
         return new ClusterStatus(
-                workers, lastCompleteCounts, logSilenceMillis, failuresByDataflow, nowEpochMillis, figures);
+                workers,
+                lastCompleteCounts,
+                logSilenceMillis,
+                pauseMillis,
+                failuresByDataflow,
+                nowEpochMillis,
+                figures);
     }
 
     /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
@@ -76,7 +96,8 @@ public record ClusterStatus(
                         isRunning(dataflow)
                                 ? listRowCounts(dataflow, listTasks(dataflow))
                                 : previous.lastCompleteCounts.getOrDefault(id, List.of())));
-        return new ClusterStatus(workers, counts, logSilenceMillis, failuresByDataflow, epochMillis, figuresByQuery);
+        return new ClusterStatus(
+                workers, counts, logSilenceMillis, pauseMillis, failuresByDataflow, epochMillis, figuresByQuery);
     }
 
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */

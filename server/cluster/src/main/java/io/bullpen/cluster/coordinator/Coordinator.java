@@ -65,6 +65,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final LeaderVerifier leaderVerifier;
     private final StatisticsStore statistics = new StatisticsStore();
     private final ProfileRequests profiles;
+    private final PauseDetector pauses;
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
@@ -95,6 +96,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
+        pauses = new PauseDetector(scope);
         profiles = new ProfileRequests(environment, scope);
     }
 
@@ -104,6 +106,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                 address -> scope.execute(() -> onLinkFailure(address)));
         scope.execute(() -> {
             scope.addCloseAction(() -> Optional.ofNullable(term).ifPresent(Scope::close));
+            pauses.start();
             createTopics();
         });
     }
@@ -132,7 +135,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     public ClusterStatus getStatus() {
         Leader current = leader;
         ClusterStatus status = current == null ? new ClusterStatus(List.of()) : current.getStatus();
-        return status.withLogSilence(catalogLog.getSilenceMillis());
+        long silenceMillis = catalogLog.getSilenceMillis();
+        return status.withLogSilence(silenceMillis, pauses.measurePauseMillis(silenceMillis));
     }
 
     @Override

@@ -55,6 +55,24 @@ class StatusTest extends ClusterFixture {
     }
 
     @Test
+    void namesAPauseOfTheCoordinatorInsteadOfKafka() {
+        Coordinator coordinator = cluster.findLeader().orElseThrow();
+        cluster.getProcess("coordinator").pause(12_000);
+        simulator.runFor(11_999);
+
+        // A request that has waited during the pause can be answered before the control thread runs again.
+        assertThat(coordinator.getStatus().explainLogOutage().orElseThrow()).startsWith("the coordinator was paused");
+        for (int round = 0; round < 2000; round++) {
+            simulator.runFor(1);
+            assertThat(coordinator.getStatus().explainLogOutage().orElse("")).doesNotContain("Kafka");
+        }
+
+        log.suspendRequests(10_000);
+        simulator.runFor(4000);
+        assertThat(coordinator.getStatus().explainLogOutage().orElseThrow()).startsWith("Kafka has not answered");
+    }
+
+    @Test
     void namesAnUnansweredFetchOfTheSource() {
         cluster.getProcess("worker").delayRequests("events", 20_000);
         runFeed(5000);

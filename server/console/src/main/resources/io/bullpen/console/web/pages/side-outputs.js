@@ -28,10 +28,11 @@ export function openSideOutputs(_, signal) {
         record.latenessMillis,
         createBlock("wrapped", record.rawValue ?? "", ...record.fields.flatMap(createField)),
         createBlock("wrapped", record.detail, record.reason === "late" ? ` ${record.watermark}` : ""),
+        new Date(record.writeEpochMillis).toISOString().slice(0, 23).replace("T", " "),
       ]);
     updateChildren(
       table,
-      createTable(["Table", "Partition", "Offset", "Reason", "Late by, ms", "Record", "Detail"], rows),
+      createTable(["Table", "Partition", "Offset", "Reason", "Late by, ms", "Record", "Detail", "Written"], rows),
     );
   }
 
