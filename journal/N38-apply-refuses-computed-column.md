@@ -9,3 +9,4 @@ so `StoredColumns` also accepts the earlier translation of each, at any depth. T
 
 Cost: `apply` cannot tell an edit from `LOWER(s) LIKE` to `s ILIKE`, or from `LN(x) / LN(b)` to `LOG(b, x)`, from an upgrade. It reports no change instead of refusing it.
 Not covered: a call with only constants, if it was folded to a value that the correction changes.
+The script passes for all three functions.

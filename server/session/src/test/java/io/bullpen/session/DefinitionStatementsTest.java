@@ -229,9 +229,28 @@ class DefinitionStatementsTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N41a", message = "column \"venue\" does not exist")
     void exposesAnAddedColumnThroughAQueryWithAnUnnamedColumn() throws InterruptedException {
-        createReadersOfAddedColumn("SELECT *, LOWER(symbol) FROM trades");
+        createReadersOfAddedColumn("SELECT *, LOWER(symbol), UPPER(symbol) FROM trades");
+        execute("ALTER TABLE trades ADD COLUMN note VARCHAR");
+        appendTrade(0, 0);
+
+        assertReadersKeepColumns(5);
+        execute("CREATE VIEW cases AS SELECT expr_2, expr_3 FROM star WHERE note IS NULL");
+        assertThat(queryRows("SELECT * FROM cases LIMIT 1")).containsExactly("a|A");
+        assertThat(queryRows("SHOW QUERIES")).noneMatch(row -> row.contains("outdated plan"));
+    }
+
+    @Test
+    void refusesAReplacementWhoseFilterAnAddedColumnChanges() throws InterruptedException {
+        String sql = "SELECT *, COUNT(*) OVER (ORDER BY ts ROWS 5 PRECEDING) AS lot FROM trades QUALIFY %s > 2";
+        createReadersOfAddedColumn(sql.formatted("lot"));
+        execute("ALTER TABLE trades ADD COLUMN lot BIGINT");
+        execute("CREATE QUERY fresh AS %s; CREATE QUERY qualified AS %s"
+                .formatted(sql.formatted("lot"), sql.formatted("trades.lot")));
+
+        assertThat(getQuery("fresh").query().plan())
+                .isEqualTo(getQuery("qualified").query().plan());
+        assertRefused("CREATE OR REPLACE QUERY star AS " + sql.formatted("lot"), "query \"venues\"");
     }
 
     private void createReadersOfAddedColumn(String sql) throws InterruptedException {

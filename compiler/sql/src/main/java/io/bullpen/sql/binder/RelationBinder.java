@@ -161,12 +161,24 @@ final class RelationBinder {
                     "the view has %d columns, but now selects %d; replace it"
                             .formatted(view.columns().size(), selected.size()));
         }
+        // An unnamed column keeps its published name, although a longer * changes its index.
+        List<String> selectedNames = filterGeneratedNames(selected.keySet());
+        List<String> publishedNames =
+                filterGeneratedNames(view.columns().stream().map(Column::name).toList());
+        Map<String, String> renamed = new HashMap<>();
+        if (selectedNames.size() == publishedNames.size()) {
+            selectedNames.forEach(name -> renamed.put(name, publishedNames.get(renamed.size())));
+        }
         List<NameScope.Field> fields = new ArrayList<>();
         selected.forEach((name, expression) -> fields.add(new NameScope.Field(
                 view.name(),
-                hasDeclaredColumns ? view.columns().get(fields.size()).name() : name,
+                hasDeclaredColumns ? view.columns().get(fields.size()).name() : renamed.getOrDefault(name, name),
                 expression)));
         return relation.withScope(new NameScope(fields));
+    }
+
+    private static List<String> filterGeneratedNames(Collection<String> names) {
+        return names.stream().filter(name -> name.matches("expr_[0-9]+")).toList();
     }
 
     /** A standing query within a view sees the columns of that view, unless it names a later one. */

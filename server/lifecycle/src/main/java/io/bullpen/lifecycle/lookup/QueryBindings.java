@@ -133,9 +133,15 @@ public final class QueryBindings {
         definitions.put(view.name(), view);
         List<Table> tables = CatalogLookup.listTables(catalog);
         try {
-            String sql = view.columnCounts().isEmpty()
-                    ? view.sql()
-                    : "SELECT * FROM " + SqlScript.quoteIdentifier(view.name());
+            if (view.columnCounts().isEmpty()) {
+                LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of(view.sql()), tables, definitions);
+                // Only a reader sees the published names of unnamed columns that a longer * has moved.
+                if (plan.columns().size() == view.columns().size()
+                        || plan.columns().containsAll(view.columns())) {
+                    return plan;
+                }
+            }
+            String sql = "SELECT * FROM " + SqlScript.quoteIdentifier(view.name());
             return QueryTranslator.translateQuery(SqlText.of(sql), tables, definitions);
         } catch (QueryException _) {
             return null;
