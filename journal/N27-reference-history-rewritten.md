@@ -11,3 +11,5 @@ A change is now never moved below the newest event time of the readers' streams.
 
 That fix had changed `ReferenceStatementsTest.changeTimeDependsOnTheReaders`, which guarded against this. Its assertions are restored. Its stream now has a
 record after the cut that the test claims.
+
+The test failed before the change, and the reproduction passes on real processes after it.

@@ -9,3 +9,5 @@ although a session's end also depends on which rows belong to it.
 
 A replacement that changes a session's keys, or a filter below it, is now refused unless `'state' = 'empty'`. That includes a filter on the key alone, which would be safe.
 A changed join below `SESSION` is not compared, and has not been tried.
+
+The test failed before the change, and the reproduction passes on real processes after it.

@@ -8,3 +8,5 @@ The fix of [L4](L4-shared-queues.md) caused this, and was never released. An upd
 `ADVANCE WATERMARK` on a source with 0.6 s of latency until it failed.
 
 Each attempt now has a time in which nothing displaces it, which doubles from 1 s to 8 s. A source that dies during an update can delay others by as much.
+
+The test failed before the change, and the reproduction passes on real processes after it.

@@ -4,13 +4,12 @@ import io.bullpen.data.SqlState;
 import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Lexical operations on a script. They respect quotes and comments, and accept invalid SQL. */
@@ -145,12 +144,35 @@ public final class SqlScript {
      * a setting or option. The type of such a literal cannot affect a result.
      */
     public static Set<Token> findLiteralParameters(String script) {
-        return streamTokens(script + "\n;")
-                .gather(Gatherers.windowSliding(3))
-                .filter(tokens -> tokens.size() == 3 && tokens.get(1).kind() == Token.Kind.PARAMETER)
-                .filter(tokens -> requiresLiteral(tokens.getFirst(), tokens.getLast()))
-                .map(tokens -> tokens.get(1))
-                .collect(Collectors.toSet());
+        List<Token> tokens = streamTokens(script + "\n;").toList();
+        Set<Token> placeholders = new HashSet<>();
+        // The nesting depths that are within a list of GROUP BY or ORDER BY, where only a plain number is a position.
+        Set<Integer> listDepths = new HashSet<>();
+        int depth = 0;
+        for (int index = 1; index < tokens.size() - 1; index++) {
+            Token token = tokens.get(index);
+            Token previous = tokens.get(index - 1);
+            Token next = tokens.get(index + 1);
+            if (token.matches("(")) {
+                depth++;
+            } else if (token.matches(")")) {
+                listDepths.remove(depth--);
+            } else if (token.matches("select")) {
+                listDepths.remove(depth);
+            } else if (token.matches("by")) {
+                listDepths.add(depth);
+            } else if (token.kind() == Token.Kind.PARAMETER
+                    && (requiresLiteral(previous, next)
+                            || (listDepths.contains(depth) && isWholeTerm(previous, next)))) {
+                placeholders.add(token);
+            }
+        }
+        return placeholders;
+    }
+
+    private static boolean isWholeTerm(Token previous, Token next) {
+        return (previous.matches("by") || previous.matches(","))
+                && (next.kind() != Token.Kind.SYMBOL || Stream.of(",", ")", ";").anyMatch(next::matches));
     }
 
     private static boolean requiresLiteral(Token previous, Token next) {

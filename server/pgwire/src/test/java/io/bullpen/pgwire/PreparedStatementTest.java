@@ -166,6 +166,16 @@ class PreparedStatementTest {
         keepsTheInferredType("SELECT LOG(10, ?)", "1e29", BigDecimal.valueOf(29));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"?", "i * 0, ?", "i * 0, ? ASC LIMIT 5"})
+    void sortsByThePositionInABigintParameter(String terms) throws SQLException {
+        execute("INSERT INTO t (i) VALUES (8)");
+        PreparedStatement select = connection.prepareStatement("SELECT -i FROM t ORDER BY " + terms);
+        select.setLong(1, 1);
+
+        assertThat(readValue(select.executeQuery())).isEqualTo("-8");
+    }
+
     private void execute(String sql) throws SQLException {
         connection.createStatement().execute(sql);
     }

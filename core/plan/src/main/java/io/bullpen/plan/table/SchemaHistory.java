@@ -220,8 +220,10 @@ public record SchemaHistory(
                 allSchemas,
                 Stream.concat(
                                 missingSchemas.stream()
-                                        .filter(missing -> !later.isMissing(
-                                                missing.id(), missing.partition(), missing.endOffset() - 1)),
+                                        .filter(missing -> later.missingSchemas.stream()
+                                                .noneMatch(next -> next.id() == missing.id()
+                                                        && next.partition() == missing.partition()
+                                                        && next.endOffset() >= missing.endOffset())),
                                 later.missingSchemas.stream())
                         .toList(),
                 Stream.concat(additions.stream(), later.additions.stream()).toList(),

@@ -164,7 +164,7 @@ class FastClockTest extends ClusterFixture {
         }
         assertThat(countRecords("bullpen.late.events")).isZero();
         assertThat(countRecords("bullpen.rejected.events")).isEqualTo(roundCount);
-        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("cannot repeat the queries");
+        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("cannot repeat query \"totals\"");
         assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(ArrivalBounds.MAX_COUNT);
 
         execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'fast'");
