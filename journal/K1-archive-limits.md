@@ -12,7 +12,7 @@ permission. These tests of `RetentionTest` failed before: `keepsTheRecordsThatAS
 `doesNotCopyALargeBacklogThatIsFarFromExpiry`.
 
 The copy after 5 s remains for at most 1,000,000 offsets and 128 MiB, because it protects the end of a stopped feed from a shortened retention and from a later outage of the coordinators.
-An overloaded cluster no longer copies its backlog, which was the suspected cause of K22. That effect was not measured.
+An overloaded cluster no longer copies its backlog, which was the suspected cause of K22. That effect was not measured. These limits caused [N44](N44-short-outage-loses-waiting-records.md), and now apply only to the first minutes of a stall.
 
 The cost: the leader describes, lists and searches each source every 1 to 10 s. With `retention.bytes`, it also fetches 16 KiB, or one batch, of each partition every second.
 

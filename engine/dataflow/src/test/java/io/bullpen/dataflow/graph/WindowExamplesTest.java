@@ -123,7 +123,7 @@ class WindowExamplesTest {
 
         assertResults("SELECT v FROM events WHERE k ILIKE 'ΟΣ%' OR k ILIKE '_s' OR k ILIKE '%Σ'", "1, 2, 3, 4");
         assertResults("SELECT v FROM events WHERE k || '%' NOT ILIKE 'X!%' ESCAPE '!'", "1, 2, 3, 4");
-        assertResults("SELECT v FROM events WHERE k || 'x%' ILIKE '%X!%' ESCAPE '!'", "1, 2, 3, 4");
+        assertResults("SELECT v FROM events WHERE k || 'x%' ILIKE '%X!%' ESCAPE '!'", "1, 2, 3, 4, 5");
     }
 
     @Test

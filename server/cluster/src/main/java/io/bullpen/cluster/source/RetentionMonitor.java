@@ -93,7 +93,8 @@ final class RetentionMonitor implements AutoCloseable {
         nextPollMillis = term.getElapsedMillis() + log.getPollDelayMillis(delayMillis);
     }
 
-    private long getMarginMillis() {
+    /** Returns how long before its removal by age a record counts as expiring. */
+    long getMarginMillis() {
         return retentionMillis < 0 ? MAX_MARGIN_MILLIS : Math.min(retentionMillis / 2, MAX_MARGIN_MILLIS);
     }
 

@@ -50,6 +50,9 @@ public final class SourceArchiver {
 
     private static final long MAX_EARLY_BYTES = 128 << 20;
 
+    /** The limits end after this fraction of the retention's margin, so that a longer outage of the coordinators loses nothing. */
+    private static final int LIMITED_WAITS_PER_MARGIN = 5;
+
     private final ClusterControl control;
     private final LogService log;
     private final Namespace namespace;
@@ -107,6 +110,7 @@ public final class SourceArchiver {
         private final WaitingPartitions waiting = new WaitingPartitions();
         private @Nullable LogReader reader;
         private boolean busy;
+        private long waitStartMillis = term.getElapsedMillis();
 
         InputArchive(DataflowArchive archive, DataflowInput input) {
             this.archive = archive;
@@ -176,9 +180,14 @@ public final class SourceArchiver {
                 DataflowEntry dataflow, StreamEntry stream, List<ReadPosition> starts) {
             List<Integer> partitions =
                     waiting.observeStatus(dataflow, stream, control.getStatus(), term.getElapsedMillis());
+            if (partitions.isEmpty()) {
+                waitStartMillis = term.getElapsedMillis();
+            }
+            boolean limited = term.getElapsedMillis() - waitStartMillis
+                    < getMonitor(stream).getMarginMillis() / LIMITED_WAITS_PER_MARGIN;
             if (partitions.isEmpty()
                     || archive.findWriter()
-                            .filter(writer -> writer.getByteCount() >= MAX_EARLY_BYTES)
+                            .filter(writer -> limited && writer.getByteCount() >= MAX_EARLY_BYTES)
                             .isPresent()) {
                 return CompletableFuture.completedFuture(Map.of());
             }
@@ -193,7 +202,7 @@ public final class SourceArchiver {
                         .mapToLong(
                                 end -> end.getValue() - starts.get(end.getKey()).offset())
                         .sum();
-                return offsetCount <= MAX_EARLY_OFFSETS ? ends : Map.of();
+                return !limited || offsetCount <= MAX_EARLY_OFFSETS ? ends : Map.of();
             });
         }
 

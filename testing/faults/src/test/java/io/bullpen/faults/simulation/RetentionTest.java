@@ -264,6 +264,17 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
+    void copiesALargeBacklogOnceTheStallHasLasted() {
+        log.declareRetention("events", WEEK_MILLIS);
+        cluster.getProcess("worker").kill();
+        LogPartition partition = new LogPartition("events", 0);
+        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
+
+        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 140_000))
+                .isTrue();
+    }
+
+    @Test
     void keepsTheRecordsThatExpireDuringARecovery() {
         log.enforceRetention("events", 30_000, -1);
         cluster.getProcess("coordinator")
