@@ -27,6 +27,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F18 | Saved state goes to the wrong branch of a union | fixed | `QuerySuccessionTest.restoresSavedStateIntoReorderedOrFewerBranches` | [F18-saved-state-restored-by-position](F18-saved-state-restored-by-position.md) |
 | F19 | Replacing a suspended or failed join or union with other windows repeats rows | fixed | `QuerySuccessionTest.changesTheWindowsOfAStoppedQueryWithoutGapOrDuplicate` | [F19-suspended-replacement-repeats-rows](F19-suspended-replacement-repeats-rows.md) |
 | F19a | A replacement omits a window whose result a join delays | fixed | `QuerySuccessionTest.omitsNoWindowThatAJoinHolds` | [F19a-delayed-window-omitted](F19a-delayed-window-omitted.md) |
+| F19b | A query is suspended for a limit that a statement has just raised | fixed | `RandomSuccessionTest.givesEachSourceRowOneResultInEachBranch` | [F19b-suspended-for-a-raised-limit](F19b-suspended-for-a-raised-limit.md) |
 | F20 | A replacement undoes an earlier 'state' = 'empty' | fixed | `QuerySuccessionTest.countsNoRowFromBeforeAResetAgain` | [F20-empty-state-start-forgotten](F20-empty-state-start-forgotten.md) |
 | F21 | A reference change stays deferred to the time of a dropped query | fixed | `ReferenceChangeTest.appliesAChangeAtOnceAfterTheQueryThatWasAheadIsDropped` | [F21-reference-update-deferred](F21-reference-update-deferred.md) |
 | F22 | A google.type.Money field is read as NULLs | fixed | `ProtobufInputTest.readsStandardTypesWhoseFilesTheRegistryOmits` | [F22-protobuf-standard-imports](F22-protobuf-standard-imports.md) |
@@ -37,6 +38,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F27 | ILIKE is FALSE for strings for which LIKE is TRUE | fixed | `WindowExamplesTest.foldsEachCharacterOfIlikeByItself` | [F27-ilike-case-folding](F27-ilike-case-folding.md) |
 | F28 | A prepared statement returns values under its old columns | fixed | `PreparedStatementTest.makesTheDriverPrepareAgainAfterTheColumnsHaveChanged` | [F28-prepared-stale-columns](F28-prepared-stale-columns.md) |
 | F29 | A subscription on a deposed leader returns Avro rows with exchanged values | fixed | `ChangedResultsTest.refusesRowsOfAReplacementThatAnotherLeaderRecorded` | [F29-deposed-leader-misreads-avro](F29-deposed-leader-misreads-avro.md) |
+| F29a | After RESUME AFTER GAP, earlier Avro rows are decoded with the current columns | fixed | `ChangedResultsTest.refusesRowsOfADefinitionThatAGapHasRemoved` | [F29a-gap-forgets-earlier-columns](F29a-gap-forgets-earlier-columns.md) |
 | F30 | A whole NUMERIC parameter divides as an integer | fixed | `PreparedStatementTest.keepsTheDeclaredType`, `keepsTheDeclaredTypeInAnUpdate`, `keepsTheInferredType` | [F30-numeric-parameter-integer-division](F30-numeric-parameter-integer-division.md) |
 | F31 | A NULL parameter loses its declared type | fixed | `PreparedStatementTest.keepsTheDeclaredType` | [F31-null-parameter-loses-type](F31-null-parameter-loses-type.md) |
 | F32 | An open transaction in one partition truncates a time range in the others | fixed | `CompleteAnswersTest.refusesAnOpenRangeWhoseRowsATransactionHides` | [F32-open-range-truncated-by-transaction](F32-open-range-truncated-by-transaction.md) |
@@ -44,12 +46,12 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F34 | A burst of late records makes a preview omit rows after its start | fixed | `CompleteAnswersTest.previewsEveryWindowAfterItsStartDespiteLateRecords` | [F34-preview-starts-in-late-burst](F34-preview-starts-in-late-burst.md) |
 | F35 | A time range lacks removed rows if the oldest retained record is late | fixed | `CompleteAnswersTest.refusesARangeWithRemovedRowsBeforeALateRecord` | [F35-removed-range-without-notice](F35-removed-range-without-notice.md) |
 | F36 | `bullpen sql` prints no notice of a COPY | fixed | `ClientDriversTest.printsNoticesOfCopyApartFromItsData` | [F36-copy-omits-notices](F36-copy-omits-notices.md) |
-| F37 | `verify` passes without a late record if the table's only query is suspended or not sampled | open | none yet |  |
-| F38 | `verify` fails on right output after a dropped query's late record has expired from the source | open | none yet |  |
-| F39 | After a replacement or `RESUME`, `bullpen reference` prints only the later rows | open | none yet |  |
-| F40 | After a replacement, `audit --from --to` of a final range hashes 3,545 rows instead of 399 | open | none yet |  |
-| F41 | `bullpen test` ignores a row of NULLs, so it passes a wrong query and fails a right one | open | none yet |  |
-| F42 | With 8% of a joined table's records late and 8% rejected, neither alert fires | open | none yet |  |
+| F37 | `verify` passes without a late record of a suspended or unsampled query | fixed | `OutputVerifierTest.requiresSideRecordsOfSuspendedQueries` | [F37-verify-ignores-missing-late-record](F37-verify-ignores-missing-late-record.md) |
+| F38 | `verify` fails on a late record whose source record has expired | fixed | `OutputVerifierTest.namesSideRecordsOfExpiredInputAsNotCompared` | [F38-verify-old-late-records](F38-verify-old-late-records.md) |
+| F39 | `reference` prints only the rows of the newest version | fixed | `ExpectedRowsTest.printsTheRowsOfEveryVersion` | [F39-reference-omits-earlier-versions](F39-reference-omits-earlier-versions.md) |
+| F40 | The hash of a time range includes all rows of a replaced definition | fixed | `AuditTest.keepsTheHashOfAFinalRangeAfterAReplacement` | [F40-audit-range-hashes-replaced-rows](F40-audit-range-hashes-replaced-rows.md) |
+| F41 | `bullpen test` ignores an expected row of NULLs | fixed | `TestCommandTest.expectsSavedRowsThatResemblePaddingOrTheHeader` | [F41-test-ignores-null-rows](F41-test-ignores-null-rows.md) |
+| F42 | A join with a larger table hides the share of late and rejected records | fixed | `ConsoleServerTest.exportsTheRecordCountsOfEachJoinedTableSinceTheRecovery` | [F42-late-alert-diluted-by-join](F42-late-alert-diluted-by-join.md) |
 | F43 | An HTTPS login with the old password outlives ALTER USER | fixed | `ConsoleServerTest.refusesScriptIfPasswordChangesDuringLogin` | [F43-console-login-outlives-password](F43-console-login-outlives-password.md) |
 | F44 | A queued statement runs after its user was dropped or demoted | fixed | `QueuedAuthorizationTest` | [F44-dropped-user-creates-objects](F44-dropped-user-creates-objects.md) |
 | F45 | A dropped user's client that does not read keeps its cursors | fixed | `SecuredClientTest.closesCursorsOfDroppedUserWhoseClientDoesNotRead`, `ConsoleServerTest.endsScriptOfDroppedUserWhoseClientDoesNotRead` | [F45-unread-session-outlives-user](F45-unread-session-outlives-user.md) |
@@ -62,16 +64,17 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F52 | One query's unavailable result topic stalls the table's other queries, and `DROP QUERY` fails | open | none yet |  |
 | F53 | A live query merges into a primary that is far behind | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatIsBehind` | [F53-merge-into-slow-primary-stalls](F53-merge-into-slow-primary-stalls.md) |
 | F54 | Plain Avro records on an avro-confluent topic stall the table | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [F54-unframed-records-stall-table](F54-unframed-records-stall-table.md) |
-| F55 | A preview of a join with `LIMIT 10` ends the coordinator with `OutOfMemoryError` | open | none yet |  |
-| F56 | So does `ORDER BY` on 99,000 rows of 43 columns | open | none yet |  |
+| F55 | A preview of a join exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheOutputOfOneStep` | [F55-preview-join-crashes-coordinator](F55-preview-join-crashes-coordinator.md) |
+| F55a | Computed strings of one batch can exhaust the coordinator's heap | fixed | `ReadMemoryTest.limitsTheComputedStringsOfOneBatch` | [F55a-computed-strings-exhaust-heap](F55a-computed-strings-exhaust-heap.md) |
+| F56 | One ORDER BY of wide rows exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheBytesOfRetainedRows` | [F56-sort-exhausts-coordinator-heap](F56-sort-exhausts-coordinator-heap.md) |
 | F57 | Archiving a compressed backlog exhausts the coordinator's heap | fixed | `RetentionTest.limitsTheDecompressedSizeOfATransaction` | [F57-archive-exhausts-heap](F57-archive-exhausts-heap.md) |
 | F58 | The write-ahead log restores deleted segments | fixed | `WriteAheadRecoveryTest.restoresNoDeletedSegment` | [F58-wal-restores-deleted-segments](F58-wal-restores-deleted-segments.md) |
 | F59 | An interrupted purge leaves a hidden query | fixed | `DataflowMergeTest.leavesNoHiddenQueryIfTheLeaderFailsDuringAPurge` | [F59-interrupted-purge-leaves-hidden-query](F59-interrupted-purge-leaves-hidden-query.md) |
 | F60 | On an idle stream, a suspended query can be neither replaced nor resumed from 'latest' | fixed | `QuerySuccessionTest.succeedsAQueryThatWasSuspendedOnAnIdleStream` | [F60-suspended-on-idle-stream](F60-suspended-on-idle-stream.md) |
 | F61 | apply cannot replace a failed query | fixed | `QuerySuccessionTest.replacesAFailedQueryInADryRun` | [F61-apply-cannot-replace-failed-query](F61-apply-cannot-replace-failed-query.md) |
-| F62 | `apply --prune` never drops a renamed reference table | open | none yet |  |
+| F62 | A reference table that a replaced definition read cannot be dropped | open | expected failure `QueryReplacementTest.dropsATableThatOnlyAReplacedDefinitionRead` | [F62-prune-never-drops-renamed-table](F62-prune-never-drops-renamed-table.md) |
 | F63 | A refused option of `cluster start` is stored | fixed | `LocalClusterTest.storesNoOptionOfFailedFirstStart` | [F63-failed-start-keeps-bad-option](F63-failed-start-keeps-bad-option.md) |
-| F64 | After a JSON column's type changes, every `SELECT` of the query fails with `XX001` | open | none yet |  |
+| F64 | After a JSON column changes its type, the query cannot be read in SQL | fixed | `ChangedResultsTest.convertsEarlierJsonValuesOfAnotherType` | [F64-replaced-type-blocks-reading](F64-replaced-type-blocks-reading.md) |
 | F65 | Describe answers NoData, and rows follow | fixed | `PreparedStatementTest.describesAStatementWhoseParameterNeedsACertainForm`, `reportsTheErrorOfAQueryThatCannotBeDescribed` | [F65-describe-reports-no-columns](F65-describe-reports-no-columns.md) |
 | F66 | A FETCH with a protocol row limit closes its cursor | fixed | `PreparedStatementTest.continuesACursorAfterAFetchWithARowLimit` | [F66-fetchrow-closes-cursor](F66-fetchrow-closes-cursor.md) |
 | N1 | A replacement that changes the gap of SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeTheGapOfSessions` | [N1-session-gap-replacement-loses-rows](N1-session-gap-replacement-loses-rows.md) |
@@ -89,88 +92,144 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N13 | One "not found" answer rejects valid records | fixed | `SchemaEvolutionTest.rejectsNoRecordWhoseSchemaEitherLookupFinds` | [N13-one-answer-rejects-records](N13-one-answer-rejects-records.md) |
 | N14 | COPY in CSV with a backslash as ESCAPE decodes control characters | fixed | `ReferenceStatementsTest.appliesCsvEscapeOnlyToQuotedQuotesAndEscapes` | [N14-copy-escape-changes-values](N14-copy-escape-changes-values.md) |
 | N15 | A query whose columns once changed refuses valid positions during a recovery | fixed | `ChangedResultsTest.resumesAfterAChangeOfColumnsWhileNoTaskReports` | [N15-recovery-refuses-valid-position](N15-recovery-refuses-valid-position.md) |
-| N16 | A refused replacement registers its schema | open | none yet |  |
-| N17 | A result in early 2262 makes its query unreadable | open | none yet |  |
+| N16 | A refused replacement registers its schema | open | expected failure `SchemaEvolutionTest.registersNoSchemaForARefusedReplacement` | [N16-refused-replacement-registers-schema](N16-refused-replacement-registers-schema.md) |
+| N17 | A result with a timestamp in 2262 makes its query unreadable in SQL | fixed | `RowEncoderTest.readsBackTimestampsOutsideTheRangeOfInput` | [N17-year-2262-blocks-reading](N17-year-2262-blocks-reading.md) |
 | N18 | A configured cluster overrides the flag `--data-dir` | fixed | `ConfiguredDefaultsTest.prefersClusterOfFlagToConfiguredCluster` | [N18-data-dir-flag-loses-to-variable](N18-data-dir-flag-loses-to-variable.md) |
-| N19 | `verify --query` fails once retention has passed another query's start | open | none yet |  |
-| N20 | `audit --from --to` ends before the range does, and passes | open | none yet |  |
-| N21 | `audit` omits the records that only a merged dataflow has read, and passes | open | none yet |  |
-| N22 | `audit` hashes every row whose first timestamp is NULL into each range | open | none yet |  |
-| N23 | After an upgrade from 0.1.0, arrival bounds reject records that it would have accepted | open | none yet |  |
-| N24 | After an upgrade from 0.1.0, `apply` refuses an unchanged table with a quoted column | open | none yet |  |
-| N25 | `apply --prune` cannot turn a view into a query of the same name | open | none yet |  |
+| N19 | `verify --query` needs the expired input of other queries | fixed | `OutputVerifierTest.needsOnlyTheInputOfTheComparedQueries` | [N19-verify-query-needs-unrelated-history](N19-verify-query-needs-unrelated-history.md) |
+| N20 | `audit` ends before the end of a range that was read as a backlog | fixed | `AuditTest.coversRecordsThatWereFetchedTogetherWithLaterOnes` | [N20-audit-range-ends-early](N20-audit-range-ends-early.md) |
+| N21 | `audit` omits what only a merged dataflow has read | fixed | `AuditTest.coversRecordsThatOnlyAMergedDataflowHasRead` | [N21-audit-omits-merged-history](N21-audit-omits-merged-history.md) |
+| N22 | The hash of every time range includes the rows with a NULL time | fixed | `AuditTest.assignsARowToOneRangeOrNamesItIfItsTimeIsNull` | [N22-audit-hash-includes-null-times](N22-audit-hash-includes-null-times.md) |
+| N23 | Arrival bounds reject records from before an upgrade from 0.1.0 | fixed | `FastClockTest.boundsNoRecordThatPrecedesTheUpgradeFromTheFirstRelease` | [N23-upgrade-rejects-old-future-records](N23-upgrade-rejects-old-future-records.md) |
+| N24 | After an upgrade from 0.1.0, `apply` refuses an unchanged table with a quoted column | fixed | `ApplyStatementTest.acceptsAColumnAsAnEarlierReleaseStoredIt` | [N24-apply-refuses-upgraded-table](N24-apply-refuses-upgraded-table.md) |
+| N25 | `apply --prune` cannot turn a view into a query of the same name | open | expected failure `ApplyStatementTest.turnsAViewIntoAQueryOfTheSameName` | [N25-apply-cannot-change-object-kind](N25-apply-cannot-change-object-kind.md) |
 | N26 | After a timeout, a portal's next fetch reports a successful end | fixed | `SocketClientTest.refusesToContinueAPortalThatHasFailed` | [N26-failed-portal-reports-end](N26-failed-portal-reports-end.md) |
-| C1 | A text selection freezes the console's updates without a mark | open | none yet |  |
-| C2 | The editor runs every statement although one is selected | open | none yet |  |
-| C3 | A script or `SELECT` that is cut short looks complete | open | none yet |  |
-| C4 | Tables and charts omit rows without a note | open | none yet |  |
-| C5 | Charts round values, and read text as markup | open | none yet |  |
-| C6 | Candles choose the wrong columns, and different keys share a series | open | none yet |  |
-| C7 | A subscription looks current while the coordinator is paused | open | none yet |  |
-| C8 | The filter and the order of late records are wrong | open | none yet |  |
-| C9 | Stale panels, lost drafts, and rates and lag that are shown as 0 | open | none yet |  |
+| N27 | A reference change moves earlier ones back to the position of a replay | fixed | `ReferenceChangeTest.keepsTheTimesOfChangesThatAReplayHasYetToReach` | [N27-reference-history-rewritten](N27-reference-history-rewritten.md) |
+| N28 | A reference change applies from the suspension of its only reader | fixed | `ReferenceChangeTest.appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderIsSuspended` | [N28-reference-change-backdated](N28-reference-change-backdated.md) |
+| N29 | A replacement with other key columns is refused | open | expected failure `ResultRoutingTest.acceptsAReplacementThatReordersItsKeyColumns` | [N29-other-key-column-refused](N29-other-key-column-refused.md) |
+| N30 | A replacement that changes the keys of SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeWhichRowsFormASession` | [N30-session-key-replacement](N30-session-key-replacement.md) |
+| N31 | Replacing a stored ranking over a join keeps its partial first windows | fixed | `QuerySuccessionTest.distinguishesAStoredRankingThatBeginsWithPartialWindows` | [N31-stored-ranking-not-replaced](N31-stored-ranking-not-replaced.md) |
+| N32 | A rebuild does not take effect while the primary dataflow awaits a later start | open | expected failure `QueryStartTest.switchesToARebuildWhileThePrimaryAwaitsItsStart` | [N32-rebuild-waits-for-future-primary](N32-rebuild-waits-for-future-primary.md) |
+| N33 | Frequent updates starve one whose source is slow | fixed | `SourceOutageTest.completesAnUpdateWithASlowSourceAmongFrequentOthers` | [N33-slow-update-starves](N33-slow-update-starves.md) |
+| N34 | `cluster stop` through a symbolic link misses the nodes of an earlier release | fixed | `NodeProcessTest.findsProcessThroughSymbolicLink` | [N34-stop-misses-release-nodes](N34-stop-misses-release-nodes.md) |
+| N35 | A second failed start does not store the size of the quorum that it created | fixed | `LocalClusterTest.storesSizeOfQuorumThatSecondFailedStartCreates` | [N35-second-failed-start-forgets-quorum](N35-second-failed-start-forgets-quorum.md) |
+| N36 | An outage counts as idleness if the coordinator fails with the broker | fixed | `IdleTimeoutTest.waitsForTheRequestTimeoutIfTheCoordinatorFailedWithTheBroker` | [N36-leader-fails-with-broker](N36-leader-fails-with-broker.md) |
+| N37 | `cluster start --data-dir` joins the cluster of a configured prefix | fixed | `ConfiguredDefaultsTest.keepsTheStoredPrefixOfAnExplicitDataDirectory` | [N37-start-takes-configured-prefix](N37-start-takes-configured-prefix.md) |
+| N38 | After an upgrade, `apply` refuses an unchanged computed column | fixed | `ApplyStatementTest.acceptsAColumnAsAnEarlierReleaseStoredIt` | [N38-apply-refuses-computed-column](N38-apply-refuses-computed-column.md) |
+| N39 | An upgrade that changes a time zone's rules commits one overlapping, partial window | open | none yet; it needs a fixture of 0.2.0 with such a window | [N39-upgrade-changes-zone-rules](N39-upgrade-changes-zone-rules.md) |
+| N40 | Long NUMERIC parameters fail beside a DECIMAL, and `LOG(10, 1e29)` is below 29 | open | expected failures `PreparedStatementTest.comparesWithASmallFloatThatIsSentAsNumeric`, `computesTheLogarithmOfALargePowerExactly` | [N40-float-parameters-and-logarithms](N40-float-parameters-and-logarithms.md) |
+| N41 | The readers of a `SELECT *` query lose its added columns | fixed | `DefinitionStatementsTest.exposesAnAddedColumnThroughAQueryWithAnOutdatedPlan` | [N41-added-column-hidden-from-readers](N41-added-column-hidden-from-readers.md) |
+| N41a | An unnamed column after `*` hides added columns from a query's readers | fixed | `DefinitionStatementsTest.exposesAnAddedColumnThroughAQueryWithAnUnnamedColumn` | [N41a-unnamed-column-hides-additions](N41a-unnamed-column-hides-additions.md) |
+| N42 | A replay accepts records that were rejected for a missing schema | fixed | `SchemaHistoryTest.keepsADecisionForTheRecordsBelowALaterCheckedRange` | [N42-checked-range-erases-missing-schema](N42-checked-range-erases-missing-schema.md) |
+| N43 | `ORDER BY $1` with a BIGINT parameter does not sort | fixed | `PreparedStatementTest.sortsByThePositionInABigintParameter` | [N43-bigint-position-does-not-sort](N43-bigint-position-does-not-sort.md) |
+| N44 | During a long stall, a coordinator outage shorter than the retention loses records | fixed | `RetentionTest.copiesALargeBacklogOnceTheStallHasLasted` | [N44-short-outage-loses-waiting-records](N44-short-outage-loses-waiting-records.md) |
+| N45 | A query that starts above every compacted record fails | open | none yet | [N45-start-above-compacted-offsets](N45-start-above-compacted-offsets.md) |
+| N46 | A constant false filter in a union turns a preview into a replay | open | expected failure `ReplayStatementsTest.previewsTheNewestRowsBesideAnEmptyBranch` | [N46-constant-filter-becomes-replay](N46-constant-filter-becomes-replay.md) |
+| N47 | A fast stream without a standing query has no preview | open | expected failure `ReadStatementsTest.previewsAStreamWithoutMarksAtTheRecordLimit` | [N47-fast-stream-has-no-preview](N47-fast-stream-has-no-preview.md) |
+| N48 | A recent time range is refused on a CreateTime topic that has lost any record | open | expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired` | [N48-recent-range-refused](N48-recent-range-refused.md) |
+| C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
+| C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
+| C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
+| C4 | A result omits its first rows, and charts omit rows silently | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C4-result-omits-first-rows](C4-result-omits-first-rows.md) |
+| C5 | Tooltips round values and read names as markup | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C5-tooltip-rounds-values](C5-tooltip-rounds-values.md) |
+| C6 | Charts use the wrong column and merge keys | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C6-chart-uses-wrong-columns](C6-chart-uses-wrong-columns.md) |
+| C7 | A subscription looks current while the coordinator is paused | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C7-subscription-looks-current](C7-subscription-looks-current.md) |
+| C8 | The filter and order of late records are wrong | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C8-late-record-filter](C8-late-record-filter.md) |
+| C9 | Small errors of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C9-small-console-errors](C9-small-console-errors.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
-| L2 | Further faults of replacements, merges and side-output ownership | open | none yet |  |
+| L2 | Further faults of replacements, merges and side-output ownership | partly fixed | see F19 and L2a; none yet for the rest | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |
 | L3 | Leads about the archive and saved state | partly fixed | `RetentionTest.keepsTheRecordsThatExpireDuringARecovery` | [L3-archive-leads](L3-archive-leads.md) |
 | L3t | Topics keep too few replicas if brokers register late | fixed | `JoiningBrokerTest.replicatesTopicsToBrokerThatRegistersLate` | [L3t-too-few-replicas-while-brokers-register](L3t-too-few-replicas-while-brokers-register.md) |
 | L4 | A source or registry that is down delays other tables through shared loops and queues | partly fixed | `SourceOutageTest.recordsOtherUpdatesWhileOneWaitsForItsSource`; expected failure `runsOtherStatementsWhileOneWaitsForItsSource` | [L4-shared-queues](L4-shared-queues.md) |
 | L4r | The registry client does not try the next URL after a 5xx answer | fixed | `RegistryClientTest.triesTheNextUrlAfterAServerError` | [L4r-registry-failover](L4r-registry-failover.md) |
 | L5 | The nodes of `demo`, or of a copy, join a real cluster | fixed | `ConfiguredDefaultsTest.selectsNoClusterForDemoOrBenchFromGeneralSettings` | [L5-foreign-nodes-join](L5-foreign-nodes-join.md) |
-| L6 | `audit` counts records twice, and passes or hashes what it could not check | open | none yet |  |
-| L7 | Wrong results of `LOG`, `REGEXP_REPLACE` and `COMPARE QUERY`; parameters that select the wrong rows or fail | open | none yet |  |
+| L6 | `audit` counts records twice and accepts invented ones; `verify` refuses an emptied topic | fixed | `AuditTest.countsARecordThatTwoDataflowsReadOnce` | [L6-audit-totals-and-shortened-topics](L6-audit-totals-and-shortened-topics.md) |
+| L7 | Wrong results of functions and `COMPARE QUERY`; parameters that select the wrong rows or fail | partly fixed | see L7a, L7c, F30, K16 and N40 | [L7-value-leads](L7-value-leads.md) |
 | L7a | LOG is inexact at powers, and REGEXP_REPLACE differs from RE2 | fixed | `WindowExamplesTest.computesExactLogarithmsOfPowers` | [L7a-logarithm-and-empty-matches](L7a-logarithm-and-empty-matches.md) |
+| L7c | COMPARE QUERY calls equal numbers of different types different | fixed | `ReplayStatementsTest.comparesNumbersOfDifferentTypesByValue` | [L7c-compare-numbers-by-type](L7c-compare-numbers-by-type.md) |
 | L8 | Other omitted imports, map entry indexes and arrays of empty items | fixed | `AvroInputTest.readsArraysOfItemsWithoutBytes` | [L8-other-schema-types](L8-other-schema-types.md) |
-| L9 | Time ranges, subscriptions and cursors end wrongly after a gap, a drop or retention | open | none yet |  |
+| L9 | Ranges are empty after a topic is replaced, and subscriptions end early or with the wrong error | fixed | `CompleteAnswersTest.refusesARangeFromBeforeTheTopicWasCreatedAgain` | [L9-reader-edge-cases](L9-reader-edge-cases.md) |
+| L9a | A position is accepted by a later query with the same 'topic' | open | `ChangedResultsTest.refusesThePositionOfAnEarlierQueryOfAChosenTopic` | [L9a-position-of-reused-topic](L9a-position-of-reused-topic.md) |
 | L10 | The SQL client ignores PGSSLMODE, and prints passwords | fixed | `SqlUrlTest`, `ConsoleServerTest.logsAndDelaysFailedLogins`, `SystemTablesTest.refusesFilesAndJavaObjects` | [L10-client-trust-and-passwords](L10-client-trust-and-passwords.md) |
-| L11 | The bundled broker is open although the cluster has credentials; a demoted administrator's queued change runs | open | none yet |  |
-| L12 | A large statement ends the coordinator, and a wide query ends small workers | open | none yet |  |
+| L11 | A local cluster with credentials leaves its broker open | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `SecuredClusterTest.refusesOpenBrokerListenerInProperties`, `SecuredClientTest.storesVerifierThatTheClientHasComputed`, `QueuedAuthorizationTest` | [L11-open-bundled-broker](L11-open-bundled-broker.md) |
+| L12 | A large statement ends the coordinator, and a wide query ends small workers | partly fixed | see L12a and F56; none yet for the rest | [L12-memory-leads](L12-memory-leads.md) |
+| L12a | Large Parse messages and scripts end the coordinator | fixed | `LargeMessageTest`, `ApplyStatementTest.refusesFilesThatDoNotFitInMemory` | [L12a-large-messages](L12a-large-messages.md) |
 | L13 | Stalls after a partial cut from the brokers, a reverted topic setting or a full disk | open | none yet |  |
-| L14 | `APPLY` is limited to 1 MiB, the list of ACLs is incomplete, and `sql --url` refuses several hosts | open | none yet |  |
+| L14 | APPLY is limited to 1 MiB, an ACL is not listed, and a URL cannot have several hosts | fixed | `ApplyStatementTest.appliesFilesThatExceedTheLimitOfOneStatement`, `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess`, `SqlUrlTest.triesEachHost` | [L14-apply-limit-acls-hosts](L14-apply-limit-acls-hosts.md) |
 | K1 | Retention removes records that the archive does not protect | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileNoCoordinatorRuns` | [K1-archive-limits](K1-archive-limits.md) |
 | K2 | The records of a side-output pass expire | fixed | `SeveralStreamsTest.keepsTheRecordsOfASideOutputPassWhileNoWorkerRuns` | [K2-side-output-pass-expires](K2-side-output-pass-expires.md) |
 | K3 | Late records after a first query's look-back scan are missing | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeALookBackOfLateRecords` | [K3-inexact-start-watermark](K3-inexact-start-watermark.md) |
 | K4 | A failed query that is dropped or replaced can leave its partitions ending at different times | partly fixed | `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete` | [K4-failed-query-partial-output](K4-failed-query-partial-output.md) |
 | K5 | Three bundled brokers on one machine do not sync | fixed | `BrokerPropertiesTest.syncsEachWriteOfReplicatedBroker` | [K5-bundled-quorum-does-not-sync](K5-bundled-quorum-does-not-sync.md) |
 | K6 | A crash of all brokers committed half of a transaction (seed 21: 1,494 duplicates), or omits a marker | open | none yet |  |
-| K7 | `ADVANCE WATERMARK` on a truncated partition that has had no record since hides the truncation | open | none yet |  |
-| K8 | A query whose checkpoint fits neither memory nor disk loses its state | open | none yet |  |
-| K9 | A producer just beyond `'max-future-skew'` fills a partition's 512 arrival bounds in minutes | open | none yet |  |
+| K7 | ADVANCE WATERMARK hides a truncation | fixed | `StorageFaultTest.failsWhenTheWatermarkOfATruncatedPartitionIsAdvanced` | [K7-advance-hides-truncation](K7-advance-hides-truncation.md) |
+| K8 | A query whose checkpoint fits neither memory nor disk loses its state | open | expected failure `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk` | [K8-checkpoint-too-large-to-restore](K8-checkpoint-too-large-to-restore.md) |
+| K9 | A producer just beyond the skew makes retained records unreadable | open | `FastClockTest.keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](K9-arrival-bound-limit.md) |
 | K10 | Simulation seed 9500282 lacks a rejected record | cannot happen | `SideOutputOwnershipTest.commitsEachRecordOnceAcrossCatchUpsMergesAndDrops` | [K10-seed-9500282](K10-seed-9500282.md) |
 | K11 | After a broker's restart, 'idle-timeout' makes a punctual producer's records late | fixed | `IdleTimeoutTest.waitsForTheBackoffOfAStockProducer`, `waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent`, `waitsForProducersAfterAnOutageThatNoLeaderSaw` | [K11-outage-counts-as-idleness](K11-outage-counts-as-idleness.md) |
 | K12 | Stored queries keep an earlier release's wrong results | partly fixed | `DefinitionStatementsTest.correctsThePlanOfAnEarlierReleaseWithoutAStatement` | [K12-outdated-stored-plans](K12-outdated-stored-plans.md) |
 | K13 | Time zone rules come from each node's JDK | fixed | `WindowExamplesTest.takesZoneRulesFromTheReleaseInsteadOfTheJdk` | [K13-zone-rules-of-the-jdk](K13-zone-rules-of-the-jdk.md) |
 | K14 | A lost record can lie after the declared gap | fixed | `GapEndTest.resumesAboveALostRecordThatWasAheadOfItsTimestamp` | [K14-gap-end-is-an-estimate](K14-gap-end-is-an-estimate.md) |
+| K14a | RESUME AFTER GAP counts rows from before a future start | fixed | `SourceGapTest.keepsAStartThatFollowsTheGap` | [K14a-gap-ignores-future-start](K14a-gap-ignores-future-start.md) |
 | K15 | 'latest' trusts the coordinator's clock | fixed | `QueryStartTest.startsAboveTheNewestEventWhenTheClockIsSetBack` | [K15-latest-trusts-the-clock](K15-latest-trusts-the-clock.md) |
 | K16 | Clients outside UTC read shifted timestamps | open | expected failure `PreparedStatementTest.returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
 | K17 | A time range assumes that removed records do not matter | fixed | `CompleteAnswersTest.refusesARangeWithRemovedRowsBeforeALateRecord` | [K17-range-assumes-removed-records](K17-range-assumes-removed-records.md) |
 | K18 | A query that is resumed after its topic was deleted repeats its last seconds | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K18-deleted-topic-repeats-rows](K18-deleted-topic-repeats-rows.md) |
-| K19 | A partition that is added after a drop makes the reference disagree with the dropped query's output | open | none yet |  |
-| K20 | On a `CreateTime` topic, a record that is dated in the future but first read much later makes punctual records late | open | none yet |  |
+| K19 | The reference disagrees with dropped queries | fixed | `OutputVerifierTest.repeatsTheComparisonWhileComparedQueriesAreDropped` | [K19-dropped-queries-and-the-reference](K19-dropped-queries-and-the-reference.md) |
+| K20 | A record that was dated in the future makes others late if it is first read after that time | open | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime` | [K20-future-record-read-late](K20-future-record-read-late.md) |
+| K20a | A slow coordinator's clock rejects punctual records at a table's first query | open | `FastClockTest.rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery` | [K20a-slow-coordinator-bounds-first-query](K20a-slow-coordinator-bounds-first-query.md) |
 | K21 | Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries | partly fixed | `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`; expected failure `reportsAFailedTransactionBlock` | [K21-protocol-and-history-details](K21-protocol-and-history-details.md) |
 | K22 | Overload ends all output | open | none yet |  |
 | K23 | Under a fetch quota, lag adds readers, which adds lag | open | none yet |  |
 | K24 | Under a request quota on a loaded machine, output and statements had not resumed after four minutes | open | none yet |  |
-| K25 | A link between two workers that stays broken stalls output at every retry | open | none yet |  |
+| K25 | A link between two workers that stays broken stalls output at every retry | open | expected failure `AvailabilityTest.stopsRetryingALinkThatStaysBroken` | [K25-broken-link-is-retried](K25-broken-link-is-retried.md) |
 | K26 | Queries stay suspended after a failed worker returns | fixed | `MemoryLimitTest.resumesQueriesThatTheSurvivorsOfAFailureCouldNotHold` | [K26-suspended-after-worker-failure](K26-suspended-after-worker-failure.md) |
 | K27 | A rebuild whose checkpoint exceeds the merge timeout never takes effect | fixed | `QueryReplacementTest.switchesAtAWindowBoundaryAlthoughTheMergeTimesOut` | [K27-rebuild-never-switches](K27-rebuild-never-switches.md) |
 | K28 | A failed spill disk restarts the dataflow until the disk works | open | none yet |  |
-| K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
+| K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
 | K30 | With slow transaction markers, statements queue behind holds for 70 to 120 s | open | none yet |  |
 | K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none yet |  |
 | K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | open | none yet |  |
-| K33 | One step can be of any size: all rows of one timestamp with several streams or a `RANGE` frame, a large window that feeds another, or one group's distinct values | open | none yet |  |
-| K34 | After an upgrade from 0.1.0, a Kafka leader change just before the stop can look like a truncation, and fail the queries | open | none yet |  |
-| K35 | Versions of reference tables and replaced queries, and side-output ranges, grow without bound in every node's catalog | open | none yet |  |
-| K36 | `verify` ran out of a 400 MB heap on 30 million events | open | none yet |  |
-| K37 | A SQL administrator can make every node read its files and variables, and connect to any address | open | none yet |  |
+| K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](K33-unbounded-step.md) |
+| K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](K34-upgrade-looks-like-truncation.md) |
+| K35 | Replaced definitions and reference versions stay in the catalog | open | expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired` | [K35-catalog-keeps-versions](K35-catalog-keeps-versions.md) |
+| K36 | `verify` runs out of heap on a dense feed | open | `VerifierMemoryTest.verifiesMoreRowsWithinTheLatenessThanFitInTheHeap` | [K36-verify-exhausts-the-heap](K36-verify-exhausts-the-heap.md) |
+| K37 | An administrator can make nodes read their files, and logins are not throttled | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `TableAccessTest`, `SecuredClientTest.delaysLoginsAfterRepeatedFailures`, `LoginThrottleTest`, `TransportFuzzTest.allocatesFrameAsItsBytesArrive` | [K37-administrator-reaches-hosts](K37-administrator-reaches-hosts.md) |
 | K38 | Results take over 2 s between faults | open | none yet |  |
 | K39 | With default options, 200 workers began with too few tasks, had three false takeovers and a p99 of 17 s | open | none yet |  |
 | K40 | The default local cluster had a p99 of 4.6 s in one run of three, and brokers with logs on disk 2.7 s at 400,000 events/s | open | none yet |  |
-| K41 | One query's failure restarts its whole dataflow and the standby, for 2 to 7 s | open | none yet |  |
+| K41 | One query's failure restarts its whole dataflow | open | expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](K41-failure-restarts-dataflow.md) |
 | K42 | Recovery has become slower | open | none yet |  |
 | K43 | Memory tests were given larger heaps and less input | open | none yet |  |
 | K44 | The simulation omits comparisons and faults that it once had | open | none yet |  |
 | K45 | Several tests accept more than they once did | open | none yet |  |
 | K46 | CI runs 3 of 41 fault kinds on real processes, with no standby | open | none yet |  |
 | K47 | The documents contradict each other in the places that end `PROMISES.md` | open | none yet |  |
+
+## What independent tests of 0.3.0 have not exercised
+
+Promises that no test has targeted since 0.2.0:
+
+- The latency and recovery times, and everything at 200 workers.
+- Kafka quotas, refused Kafka logins, and a power loss.
+- Link cuts together with retention; the limits of memory and disk under faults.
+- node-postgres, the console in a browser with HTTPS, and the alerts in Prometheus.
+
+Fixes that no independent test has targeted: F2 to F4, F7, F13, F14, F14a, F16, F20, F28, F37 to F42, F46 to F48, F50, F51, F53, F57 to F61, F6, F6a, F11, F12, K2, K7, N23, C1 to C9,
+L5, L6, K3, K5, K15, K19, K26, N12, N13, N19 to N22, N24, and N26 to N44.
+
+## Leads
+
+None of these has been reproduced twice.
+
+- Seen in one run of two: `retention.bytes` removed waiting records after a burst of large ones, with the coordinator running. `RetentionMonitor.measureSizes` may miss the burst.
+- Seen: an upgraded Protobuf `DayOfWeek` in a `VARCHAR` changes from `3` to `WEDNESDAY`, which the upgrade notes omit.
+- Seen: a `SELECT` can fail with `55000` while retention removes a query's oldest results.
+- After `RESUME AFTER GAP` on a `CreateTime` topic, the gap reaches past the current time, so a feed of past times has no output. A failed dataflow with a future start extends every resumed query's gap.
+- A reference change just after `RESUME AFTER GAP` may move earlier changes, as in N27.
+- A live query can merge into a primary dataflow that stalled less than 2 s earlier. `DeferredSwitch` can suspend the old definition again.
+- A reference join after a delayed join uses the delayed time.
+- A copied broker at the same address under running nodes is not detected, and messages between workers name no cluster. After a change of leader, a duplicate worker may take the ID of the healthy one.
+- A configured `url` may override `BULLPEN_DATA_DIR`. Nodes do not check that `node.crt` matches `node.key`.
+- `verify`, `audit` and `reference` resolve a table's secrets without `--table-access`. `verify` exits with 0 when it names output that it could not compare.
+- An evaluation error removes its row from a preview or a time range with only a notice.

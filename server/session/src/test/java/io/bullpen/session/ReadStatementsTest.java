@@ -13,6 +13,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.value.ResultCursor;
@@ -187,6 +188,16 @@ class ReadStatementsTest extends SessionFixture {
 
     @Test
     void omitsPartialWindowsWhenPreviewReachesRecordLimit() throws InterruptedException {
+        assertPreviewAtRecordLimit(/* hasMark= */ true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N47", message = "needs more than 2000 records")
+    void previewsAStreamWithoutMarksAtTheRecordLimit() throws InterruptedException {
+        assertPreviewAtRecordLimit(/* hasMark= */ false);
+    }
+
+    private void assertPreviewAtRecordLimit(boolean hasMark) throws InterruptedException {
         for (int millis = -5_000; millis < 0; millis++) {
             appendTrade(0, millis);
         }
@@ -196,8 +207,10 @@ class ReadStatementsTest extends SessionFixture {
                 Map.of(),
                 Instant.EPOCH);
         var point = new SourcePoint(0, 3500, toNanos(-1701), new RecordCounts(3500, 0, 0));
-        control.applyChanges(List.of(new CatalogChange.AddMark(
-                "trades", new ReplayMark(0, toNanos(-1500), List.of(point)), List.of(0L, 0L))));
+        if (hasMark) {
+            control.applyChanges(List.of(new CatalogChange.AddMark(
+                    "trades", new ReplayMark(0, toNanos(-1500), List.of(point)), List.of(0L, 0L))));
+        }
         try (var preview = new QueryPreview(log, control, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
         }

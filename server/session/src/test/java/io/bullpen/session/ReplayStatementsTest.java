@@ -12,6 +12,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.simulation.Simulator;
 import java.util.Collections;
 import java.util.List;
@@ -91,6 +92,34 @@ class ReplayStatementsTest extends SessionFixture {
         assertFails(selectSeconds(21, 30), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "neither a standing query");
         assertThatThrownBy(() -> queryRows("EXPLAIN RESULT OF q WHERE ts = '2027-01-07 00:00:30'"))
                 .hasMessageContaining("from the beginning, but retention");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N46", message = "first previewed second")
+    void previewsTheNewestRowsBesideAnEmptyBranch() throws InterruptedException {
+        for (int second = 0; second < 6000; second++) {
+            appendSeconds(second % 2, second);
+        }
+
+        assertThat(queryRows(
+                        "SELECT ts FROM (SELECT * FROM trades UNION ALL SELECT * FROM trades WHERE 'a' = 'b') LIMIT 1"))
+                .as("first previewed second")
+                .isEqualTo(queryRows("SELECT ts FROM trades LIMIT 1"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N48", message = "neither a standing query")
+    void returnsARecentRangeAfterOldRecordsHaveExpired() throws InterruptedException {
+        topics.useCreateTime("trades");
+        for (int minute = 0; minute < 400; minute++) {
+            long millis = Simulator.START_EPOCH_MILLIS + ORIGIN_MILLIS + (minute - 200) * 60_000L;
+            String value = "{\"symbol\":\"A\",\"ts\":%d}".formatted(millis);
+            topics.appendRecord(
+                    new LogPartition("trades", minute % 2), millis, null, ByteSlice.ofUtf8(value), Map.of());
+        }
+        log.deleteRecords(new LogPartition("trades", 0), 1).join();
+
+        assertThat(queryRows(selectSeconds(0, 59))).containsExactly("0");
     }
 
     @Test
