@@ -12,3 +12,5 @@ so to copy from a live table, scroll up or stop it. Also, a tab that becomes vis
 no longer clears the next page's failure.
 
 The bug has no script. Its cases in `fidelity.js`: "banner is updated while its text is selected".
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

@@ -10,3 +10,5 @@ It now sends the selection, and the button reads "Run selection". An error used 
 it now moves the caret. It leaves a user's selection alone, because the next run would otherwise include the statements around it.
 
 The bug has no script. Its cases in `fidelity.js`: "editor runs only the selection".
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

@@ -12,3 +12,5 @@ new run replaces the script. The note is kept in session storage while the scrip
 A result without its command tag is marked as running or incomplete.
 
 The bug has no script. Its cases in `fidelity.js`: the two that end in "reported as cut short", and "abandoned script is reported on the next page". They stub the response, so that the cut is at a known statement.
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

@@ -9,3 +9,5 @@
 Other results now keep their first 10,000 rows, and the table shows 1,000. A note names each omission: rows, candles, keys, and rows without a time or a finite value.
 
 The bug has no script. Its cases in `fidelity.js`: "result starts with its first row and names omissions".
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

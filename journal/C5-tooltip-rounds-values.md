@@ -10,3 +10,5 @@ Every data item now carries its text, and all tooltips are built from text nodes
 waited for the library's label `highest`, and now waits for `high_price=` and a digit.
 
 The bug has no script. Its cases in `fidelity.js`: "tooltip has the text of the row".
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

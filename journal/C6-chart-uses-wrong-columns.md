@@ -13,3 +13,5 @@ a series, which is how a missing key shows.
 The bug has no script. Its cases in `fidelity.js`: "candles use columns with matching names" and "distinct keys have distinct series".
 
 A failed attempt took every integer before the time column for a key, which split a result whose time column is last.
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

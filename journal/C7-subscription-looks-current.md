@@ -11,3 +11,5 @@ The bug has no script. Its cases in `fidelity.js`: "silent subscription is repor
 
 After the pause, the overview blamed Kafka, because the time since the last fetch of the catalog included the pause. `PauseDetector` now measures
 that part, and the message names the coordinator if the rest is below the threshold (`StatusTest.namesAPauseOfTheCoordinatorInsteadOfKafka`).
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

@@ -11,3 +11,5 @@ The bug has no script. Its cases in `fidelity.js`: "filter matches whole values 
 
 The records were listed topic by topic. They are now sorted by the time at which they were written, which has a column
 ("newest record of all side outputs comes first" in `running.js`).
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

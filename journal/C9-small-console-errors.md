@@ -19,3 +19,5 @@ The bug has no script. Its cases in `fidelity.js`: "reused or unknown name has a
   (`RateHistoryTest`, whose existing expected rates became doubles). A standby records no samples, which would have been zeros after a takeover.
 
 The SQL page now polls, so a slow answer can turn it gray for a moment. The last check of each browser test therefore waits for an empty failure banner.
+
+The browser cases were written with the fix. Run afterwards against 9980c942, each failed.

@@ -126,6 +126,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N46 | A constant false filter in a union turns a preview into a replay | open | expected failure `ReplayStatementsTest.previewsTheNewestRowsBesideAnEmptyBranch` | [N46-constant-filter-becomes-replay](N46-constant-filter-becomes-replay.md) |
 | N47 | A fast stream without a standing query has no preview | open | expected failure `ReadStatementsTest.previewsAStreamWithoutMarksAtTheRecordLimit` | [N47-fast-stream-has-no-preview](N47-fast-stream-has-no-preview.md) |
 | N48 | A recent time range is refused on a CreateTime topic that has lost any record | open | expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired` | [N48-recent-range-refused](N48-recent-range-refused.md) |
+| N49 | Under a retention below ten minutes, a preview starts late and a recent range is refused | open | none yet | [N49-preview-skips-retained-rows](N49-preview-skips-retained-rows.md) |
 | C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
 | C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
 | C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
@@ -215,7 +216,7 @@ Promises that no test has targeted since 0.2.0:
 - Link cuts together with retention; the limits of memory and disk under faults.
 - node-postgres, the console in a browser with HTTPS, and the alerts in Prometheus.
 
-Fixes that no independent test has targeted: F2 to F4, F7, F13, F14, F14a, F16, F20, F28, F37 to F42, F46 to F48, F50, F51, F53, F57 to F61, F6, F6a, F11, F12, K2, K7, N23, C1 to C9,
+Fixes that no independent test has targeted: F2 to F4, F7, F13, F14, F14a, F16, F20, F28, F29, F36 to F45, F55, F56, N15, N17, F46 to F48, F50, F51, F53, F57 to F61, F6, F6a, F11, F12, K2, K7, N23, C1 to C9,
 L5, L6, K3, K5, K15, K19, K26, N12, N13, N19 to N22, N24, and N26 to N44.
 
 ## Leads
@@ -233,3 +234,6 @@ None of these has been reproduced twice.
 - A configured `url` may override `BULLPEN_DATA_DIR`. Nodes do not check that `node.crt` matches `node.key`.
 - `verify`, `audit` and `reference` resolve a table's secrets without `--table-access`. `verify` exits with 0 when it names output that it could not compare.
 - An evaluation error removes its row from a preview or a time range with only a notice.
+- Seen: on a secured local cluster, `verify --kafka-config` loses the broker's login. A table without queries whose topic was created again has no preview.
+- Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
+- The adapted reproduction of F11 no longer isolates it, because its loss lies within `'max-future-skew'`.
