@@ -1,11 +1,14 @@
 # K21: Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries
 
 - State: partly fixed
-- Test: `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`; expected failure `reportsAFailedTransactionBlock`
+- Test: `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`, `reportsAFailedTransactionBlock`, `PreparedStatementTest.runsNoStatementOfAFailedTransactionBlock`
 - Found by: the project's own record
 
 Parse and Bind silently replaced a named statement or portal, so two users of one pooled connection could run each other's SQL. Both now
 fail as in PostgreSQL.
 
-**Open.** An error does not put a transaction block into the failed state. The history entries of a dataflow's last drop are not atomic
+An error now puts a transaction block into the failed state, so its later statements fail with `25P02` instead of running. `COMMIT` is then a rollback, and fails if the block made a change.
+The first attempt also counted a canceled read, and failed `ClientDriversTest.servesPsycopg`: that is how a subscription ends, so it leaves the block usable.
+
+**Open.** The history entries of a dataflow's last drop are not atomic
 with it, a new leader omits a failed worker from the status, and `bench` miscounts `second_half_*`.

@@ -4,4 +4,4 @@
 - Test: see L7a, L7c, F30, K16 and N40
 - Found by: the independent tests of SQL and of clients
 
-The functions are in L7a, `COMPARE QUERY` is in L7c, and the failing parameters are in F30. K16 and N40 have what remains.
+The functions are in L7a and N40, `COMPARE QUERY` is in L7c, and the parameters are in F30, N40 and K16. Only the `Date` of node-postgres remains, in K16.

@@ -1,7 +1,13 @@
 # N48: A recent time range is refused on a CreateTime topic that has lost any record
 
-- State: open
-- Test: expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired`
+- State: partly fixed
+- Test: `CompleteAnswersTest.returnsARangeThatBeginsAfterTheArrivalOfTheRemovedRecords`; expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired`
 - Found by: the independent test of the fixes of readers
 
-Without a standing query, nothing proves that a removed record was older than the range, so the fixes of F35 and K17 refuse it, even if the retained records reach hours further back. No fix has been tried.
+Without a standing query, nothing proved that a removed record was older than the range, so the fixes of F35 and K17 refused every range, even if the retained records reached hours further back.
+
+The leader now lists the offsets of such a stream once a minute. A record that had arrived by then has no acceptable event time more than `'max-future-skew'` later. So a range that begins
+that long after the table's creation, or after the leader's takeover, is answered.
+
+**Open.** An earlier range is still refused, as in the script. No fix is possible without an assumption: a topic whose removed record lies in the range, and makes the retained ones late,
+has the same retained records and offsets. That is F35. A threshold on the age of the retained records only makes it rarer, and `retention.ms` proves nothing after `DeleteRecords`.

@@ -11,6 +11,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -159,7 +160,14 @@ public final class MathFunctions {
         }
         double quotient = StrictMath.log(number) / StrictMath.log(base);
         double exponent = Math.rint(quotient);
-        double side = Math.signum(number - StrictMath.pow(base, exponent)) * Math.signum(base - 1);
+        double power = StrictMath.pow(base, exponent);
+        // StrictMath.pow can be wrong in the last bit.
+        if (Math.abs(number - power) <= Math.ulp(power) && Math.abs(exponent) < 1e9) {
+            power = new BigDecimal(base)
+                    .pow((int) exponent, MathContext.DECIMAL128)
+                    .doubleValue();
+        }
+        double side = Math.signum(number - power) * Math.signum(base - 1);
         VectorRows.setDouble(result, row, side * (quotient - exponent) <= 0 ? exponent : quotient);
     }
 

@@ -145,12 +145,12 @@ class ClientDriversTest {
 
     @Test
     void printsNoticesOfCopyApartFromItsData(@TempDir Path directory) {
-        String select = "(SELECT 1 / trade_id FROM trades WHERE trade_id < 2 LIMIT 5)";
+        String select = "(SELECT trade_id FROM trades WHERE trade_id = 1 LIMIT 5)";
         for (String target : List.of("STDOUT", "'" + directory.resolve("export.csv") + "'")) {
             CommandResult result =
                     CommandResult.runOnCluster(cluster.directory(), "sql -c", "\\copy " + select + " TO " + target);
             assertThat(result.assertSuccess()).matches("(COPY )?1\n");
-            assertThat(result.errors()).containsOnlyOnce("NOTICE: evaluation errors");
+            assertThat(result.errors()).containsOnlyOnce("NOTICE: the preview reads");
         }
     }
 

@@ -52,8 +52,9 @@ interface BackendMessage {
         });
     }
 
-    static BackendMessage ofReadyForQuery(boolean inTransactionBlock) {
-        return of('Z', body -> body.writeByte(inTransactionBlock ? 'T' : 'I'));
+    static BackendMessage ofReadyForQuery(boolean inTransactionBlock, boolean failed) {
+        char blockStatus = failed ? 'E' : 'T';
+        return of('Z', body -> body.writeByte(inTransactionBlock ? blockStatus : 'I'));
     }
 
     static BackendMessage ofCommandComplete(String tag) {

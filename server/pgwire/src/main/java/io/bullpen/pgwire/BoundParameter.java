@@ -13,19 +13,20 @@ import io.bullpen.sql.SqlScript;
  */
 record BoundParameter(WireType type, WireType textType, String sample) {
     /** The client's {@code declaredType} prevails, unless it is UNKNOWN. */
-    static BoundParameter of(WireType declaredType, InferredParameter inferred) {
+    static BoundParameter of(WireType declaredType, InferredParameter inferred, boolean usesTimestamptz) {
         String text = SqlScript.quoteString(inferred.sample());
         return switch (declaredType) {
-            case UNKNOWN -> ofUndeclared(inferred, text);
+            case UNKNOWN -> ofUndeclared(inferred, text, usesTimestamptz);
             case TEXT, VARCHAR, BPCHAR -> new BoundParameter(declaredType, declaredType, text);
             default -> ofType(declaredType);
         };
     }
 
-    private static BoundParameter ofUndeclared(InferredParameter inferred, String sample) {
+    private static BoundParameter ofUndeclared(InferredParameter inferred, String sample, boolean usesTimestamptz) {
         return switch (inferred.type().kind()) {
             case TIMESTAMP -> {
-                WireType timestampType = inferred.zoned() ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
+                WireType timestampType =
+                        inferred.zoned() || usesTimestamptz ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
                 yield ofType(inferred.type().isDate() ? WireType.DATE : timestampType);
             }
             case INTERVAL -> new BoundParameter(WireType.TEXT, WireType.TEXT, sample);

@@ -6,7 +6,9 @@ import io.bullpen.data.SqlType;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.ValueText;
+import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,7 +29,11 @@ final class ParameterLiterals {
     /** JDBC's setDate appends the client's offset, which does not change the date. */
     private static final Pattern DATE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)( [+-][\\d:]+)?");
 
+    private static final Pattern OFFSET = Pattern.compile("(:[\\d.]++)[+-][\\d:]++$");
     private static final Pattern INTEGER = Pattern.compile("-?\\d+|'-?\\d{1,18}'");
+
+    /** More than the 17 digits that identify a double, and few enough for a product with a DECIMAL of 18 digits. */
+    private static final int FLOAT_DIGITS = 20;
 
     private ParameterLiterals() {}
 
@@ -36,11 +42,7 @@ final class ParameterLiterals {
             case BOOL -> ValueText.parseValue(text, SqlType.BOOLEAN).toString();
             case INT2, INT4 -> ValueText.parseValue(text, SqlType.INT).toString();
             case INT8 -> ValueText.parseValue(text, SqlType.BIGINT).toString();
-            // asyncpg sends a float as its exact decimal expansion, which has about 50 digits.
-            case NUMERIC ->
-                ValueText.parseNumber(text)
-                        .round(new MathContext(SqlType.MAX_DECIMAL_PRECISION))
-                        .toPlainString();
+            case NUMERIC -> roundNumber(ValueText.parseNumber(text)).toPlainString();
             case FLOAT4, FLOAT8 -> {
                 // Only a literal with an exponent is a DOUBLE.
                 String number = ValueText.parseValue(text, SqlType.DOUBLE).toString();
@@ -97,6 +99,25 @@ final class ParameterLiterals {
                     case TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";
                     default -> "1";
                 });
+    }
+
+    /** Rounds a {@code number} that no DECIMAL holds. asyncpg sends a float as its exact expansion, which has about 50 digits. */
+    private static BigDecimal roundNumber(BigDecimal number) {
+        double nearest = number.doubleValue();
+        if (number.stripTrailingZeros().precision() <= SqlType.MAX_DECIMAL_PRECISION
+                || Double.isInfinite(nearest)
+                || new BigDecimal(nearest).compareTo(number) != 0) {
+            return number.round(new MathContext(SqlType.MAX_DECIMAL_PRECISION));
+        }
+        int scale = Math.min(SqlType.MAX_DECIMAL_PRECISION, number.scale() - number.precision() + FLOAT_DIGITS);
+        // An odd last digit preserves the result of each comparison with a shorter number.
+        BigDecimal truncated = number.setScale(scale, RoundingMode.DOWN);
+        return truncated.unscaledValue().testBit(0) ? truncated : number.setScale(scale, RoundingMode.UP);
+    }
+
+    /** Returns the {@code text} of a timestamp without its UTC offset. */
+    static String removeOffset(String text) {
+        return OFFSET.matcher(text).replaceFirst("$1");
     }
 
     private static String convertTime(WireType type, String text) {

@@ -51,7 +51,8 @@ final class PreparedCommand {
         for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
             parameters.add(BoundParameter.of(
                     index < declaredTypes.size() ? declaredTypes.get(index) : WireType.UNKNOWN,
-                    index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT));
+                    index < inferred.size() ? inferred.get(index) : InferredParameter.TEXT,
+                    session.hasLocalTimeZone()));
         }
         this.template = new SqlTemplate(sql, getParameterTypes());
     }
@@ -115,7 +116,9 @@ final class PreparedCommand {
             List<Column> columns = execution.map(this::describeBoundColumns).orElse(List.of());
             resultFormats.checkValueCount(columns.size());
             return new Portal(
-                    execution.map(Execution::action).orElse(null), new RowFormat(columns, resultFormats), errorMapper);
+                    execution.map(Execution::action).orElse(null),
+                    new RowFormat(columns, resultFormats, session.hasLocalTimeZone()),
+                    errorMapper);
         } catch (QueryException e) {
             throw errorMapper.apply(e);
         }
@@ -185,7 +188,11 @@ final class PreparedCommand {
             } else if (formats.isBinary(literals.size())) {
                 literals.add(ParameterLiterals.convertBinary(parameter.type(), value));
             } else {
-                literals.add(ParameterLiterals.convertText(parameter.textType(), FrontendMessage.decodeUtf8(value)));
+                String text = FrontendMessage.decodeUtf8(value);
+                // JDBC appends its local offset to a LocalDateTime, and relies on the declared type to discard it.
+                boolean ignoresOffset = session.hasLocalTimeZone() && parameter.type() == WireType.TIMESTAMP;
+                literals.add(ParameterLiterals.convertText(
+                        parameter.textType(), ignoresOffset ? ParameterLiterals.removeOffset(text) : text));
             }
         }
         return literals;

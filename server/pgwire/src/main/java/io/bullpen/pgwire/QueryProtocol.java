@@ -117,7 +117,7 @@ final class QueryProtocol implements AutoCloseable {
         }
         for (Command command : commands) {
             Execution execution = command.prepareExecution();
-            RowFormat format = new RowFormat(execution.columns(), FormatCodes.TEXT);
+            RowFormat format = new RowFormat(execution.columns(), FormatCodes.TEXT, session.hasLocalTimeZone());
             if (!format.columns().isEmpty()) {
                 channel.write(BackendMessage.ofRowDescription(format));
             }
@@ -165,13 +165,13 @@ final class QueryProtocol implements AutoCloseable {
         if (message.readByte() == 'S') {
             PreparedCommand statement = findObject(statements, STATEMENT, message.readString());
             memory.reserveIfLarge(TOKENS_KEY, statement.getTokenBytes());
-            format = new RowFormat(statement.describeColumns(), FormatCodes.TEXT);
+            format = new RowFormat(statement.describeColumns(), FormatCodes.TEXT, session.hasLocalTimeZone());
             channel.write(BackendMessage.ofParameterDescription(statement.getParameterTypes()));
         } else {
             // In PostgreSQL a declared cursor is a portal, and psycopg describes it as one.
             String name = message.readString();
             format = session.findCursorColumns(name)
-                    .map(columns -> new RowFormat(columns, FormatCodes.TEXT))
+                    .map(columns -> new RowFormat(columns, FormatCodes.TEXT, session.hasLocalTimeZone()))
                     .orElseGet(() -> findObject(portals, PORTAL, name).getFormat());
         }
         channel.write(format.columns().isEmpty() ? BackendMessage.NO_DATA : BackendMessage.ofRowDescription(format));
@@ -197,6 +197,7 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void reportError(QueryException error) {
+        session.failTransactionBlock(error.getState());
         channel.write(BackendMessage.ofError(error));
         channel.flush();
         skippingUntilSync = true;
@@ -212,7 +213,8 @@ final class QueryProtocol implements AutoCloseable {
                 channel.write(BackendMessage.ofParameterStatus(name, value));
             }
         });
-        channel.write(BackendMessage.ofReadyForQuery(session.isInTransactionBlock()));
+        channel.write(
+                BackendMessage.ofReadyForQuery(session.isInTransactionBlock(), session.hasFailedTransactionBlock()));
         channel.flush();
     }
 

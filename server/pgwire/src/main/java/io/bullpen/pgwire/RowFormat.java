@@ -12,15 +12,19 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a result and the encoding that the client requested for each. */
-record RowFormat(List<Column> columns, FormatCodes formats) {
+/**
+ * The columns of a result and the encoding that the client requested for each.
+ *
+ * @param usesTimestamptz true if the client would read a timestamp without a zone as its local time
+ */
+record RowFormat(List<Column> columns, FormatCodes formats, boolean usesTimestamptz) {
     private static final int NULL_LENGTH = -1;
 
     void writeDescription(ByteBuf output) {
         output.writeShort(columns.size());
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
-            WireType type = WireType.ofColumn(column.type());
+            WireType type = getWireType(index);
             BackendMessage.writeString(output, column.name());
             output.writeInt(0).writeShort(0); // No source table or source column.
             output.writeInt(type.getOid())
@@ -42,9 +46,17 @@ record RowFormat(List<Column> columns, FormatCodes formats) {
                 writeBinary(output, value, columns.get(index).type());
             } else {
                 writeText(output, value, columns.get(index).type());
+                if (getWireType(index) == WireType.TIMESTAMPTZ) {
+                    output.writeCharSequence("+00", StandardCharsets.UTF_8);
+                }
             }
             output.setInt(start - Integer.BYTES, output.writerIndex() - start);
         }
+    }
+
+    private WireType getWireType(int index) {
+        WireType type = WireType.ofColumn(columns.get(index).type());
+        return usesTimestamptz && type == WireType.TIMESTAMP ? WireType.TIMESTAMPTZ : type;
     }
 
     private static void writeBinary(ByteBuf output, Object value, SqlType type) {

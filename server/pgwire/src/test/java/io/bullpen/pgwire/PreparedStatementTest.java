@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.expectation.ExpectedFailure;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.JDBCType;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.Calendar;
 import java.util.TimeZone;
 import org.junit.jupiter.api.AutoClose;
@@ -152,7 +156,6 @@ class PreparedStatementTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "N40", message = "out of range")
     void comparesWithASmallFloatThatIsSentAsNumeric() throws SQLException {
         keepsTheInferredType(
                 "SELECT i FROM t WHERE n > ?",
@@ -161,7 +164,6 @@ class PreparedStatementTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "N40", message = "28.99")
     void computesTheLogarithmOfALargePowerExactly() throws SQLException {
         keepsTheInferredType("SELECT LOG(10, ?)", "1e29", BigDecimal.valueOf(29));
     }
@@ -183,5 +185,63 @@ class PreparedStatementTest {
     private static String readValue(ResultSet rows) throws SQLException {
         assertThat(rows.next()).isTrue();
         return rows.getString(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.1, 0.001, -0.3, 1e-9, 100.1, 98765.4321})
+    void multipliesByAFloatThatIsSentAsNumeric(double factor) throws SQLException {
+        PreparedStatement select = connection.prepareStatement("SELECT ROUND(n * ?, 8) FROM t");
+        select.setBigDecimal(1, new BigDecimal(factor));
+        assertThat(new BigDecimal(readValue(select.executeQuery())))
+                .isEqualByComparingTo(new BigDecimal("100.10")
+                        .multiply(new BigDecimal(factor))
+                        .setScale(8, RoundingMode.HALF_UP));
+    }
+
+    @Test
+    void computesTheLogarithmOfEveryPowerOfTenExactly() throws SQLException {
+        for (int exponent = -300; exponent <= 300; exponent++) {
+            assertThat(readValue(connection.createStatement().executeQuery("SELECT LOG(10, 1e%d)".formatted(exponent))))
+                    .asDouble()
+                    .isEqualTo(exponent);
+        }
+    }
+
+    @Test
+    void exchangesInstantsWithAClientThatNamesItsTimeZone() throws SQLException {
+        TimeZone defaultZone = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+        Timestamp expected = Timestamp.from(Instant.parse("2020-01-01T10:20:30Z"));
+        LocalDateTime utcTime = LocalDateTime.parse("2020-01-01T10:20:30");
+        try (Connection zoned = leader.connect("prepareThreshold=1");
+                Connection utc = leader.connect("options=-c%20TimeZone=UTC")) {
+            for (Object parameter : new Object[] {expected, utcTime}) {
+                PreparedStatement select = zoned.prepareStatement("SELECT ts FROM t WHERE ts = ?");
+                for (int execution = 0; execution < 3; execution++) {
+                    select.setObject(1, parameter);
+                    ResultSet rows = select.executeQuery();
+                    assertThat(rows.next()).as("%s", parameter).isTrue();
+                    assertThat(rows.getTimestamp(1)).isEqualTo(expected);
+                }
+            }
+            ResultSet rows = utc.createStatement().executeQuery("SELECT ts FROM t");
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getObject(1, LocalDateTime.class)).isEqualTo(utcTime);
+        } finally {
+            TimeZone.setDefault(defaultZone);
+        }
+    }
+
+    @Test
+    void runsNoStatementOfAFailedTransactionBlock() throws SQLException {
+        execute("BEGIN; SAVEPOINT s");
+        assertThatThrownBy(() -> execute("SELECT missing")).hasMessageContaining("missing");
+        assertThatThrownBy(() -> execute("DELETE FROM t")).hasFieldOrPropertyWithValue("SQLState", "25P02");
+        execute("ROLLBACK TO s");
+        execute("INSERT INTO t (i) VALUES (8)");
+        assertThatThrownBy(() -> execute("SELECT missing")).hasMessageContaining("missing");
+        assertThatThrownBy(() -> execute("COMMIT")).hasMessageContaining("cannot undo");
+        assertThat(readValue(connection.createStatement().executeQuery("SELECT COUNT(*) FROM t")))
+                .isEqualTo("2");
     }
 }

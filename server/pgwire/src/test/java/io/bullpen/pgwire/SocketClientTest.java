@@ -3,7 +3,6 @@ package io.bullpen.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.expectation.ExpectedFailure;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -107,7 +106,6 @@ class SocketClientTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K21", message = "last transaction status")
     void reportsAFailedTransactionBlock() throws Exception {
         try (Socket socket = openSession()) {
             sendQuery(socket, "BEGIN; SELECT missing");

@@ -9,6 +9,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.environment.log.LogService;
@@ -148,6 +149,21 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
             @Override
             public List<InferredParameter> inferParameters(String sql) {
                 return session.inferParameters(sql);
+            }
+
+            @Override
+            public void failTransactionBlock(SqlState state) {
+                session.failTransactionBlock(state);
+            }
+
+            @Override
+            public boolean hasFailedTransactionBlock() {
+                return session.hasFailedTransactionBlock();
+            }
+
+            @Override
+            public boolean hasLocalTimeZone() {
+                return session.hasLocalTimeZone();
             }
 
             @Override

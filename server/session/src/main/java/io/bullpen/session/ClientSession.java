@@ -25,6 +25,7 @@ final class ClientSession implements SqlSession {
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
     private final TransactionBlock transaction;
+    private boolean lastStatementReadOnly;
 
     ClientSession(
             ClusterControl control,
@@ -82,6 +83,24 @@ final class ClientSession implements SqlSession {
     }
 
     @Override
+    public void failTransactionBlock(SqlState state) {
+        // Cancellation is the ordinary end of a subscription.
+        if (state != SqlState.QUERY_CANCELED || !lastStatementReadOnly) {
+            transaction.failBlock();
+        }
+    }
+
+    @Override
+    public boolean hasFailedTransactionBlock() {
+        return transaction.hasFailed();
+    }
+
+    @Override
+    public boolean hasLocalTimeZone() {
+        return settings.hasLocalTimeZone();
+    }
+
+    @Override
     public boolean isInTransactionBlock() {
         return settings.isInTransactionBlock();
     }
@@ -108,6 +127,7 @@ final class ClientSession implements SqlSession {
                     control.getStatus().explainLogOutage().orElse("this coordinator no longer leads; connect again"));
         }
         checkAuthorization();
+        transaction.checkStatement(statement);
         Execution execution = dispatchStatement(statement, batcher);
         return new Execution(execution.columns(), () -> executeIfPermitted(statement, execution.action()));
     }
@@ -115,11 +135,13 @@ final class ClientSession implements SqlSession {
     /** A client can delay a prepared execution and each batch of its rows, so each one is checked when it happens. */
     private Result executeIfPermitted(Statement statement, Execution.Action action) throws InterruptedException {
         checkAuthorization();
+        transaction.checkStatement(statement);
         if (settings.isReadOnly() && !isReadOnly(statement)) {
             throw new QueryException(
                     SqlState.READ_ONLY_SQL_TRANSACTION,
                     "a read-only transaction cannot make changes; use BEGIN READ WRITE");
         }
+        lastStatementReadOnly = isReadOnly(statement);
         Result result = action.execute();
         if (result instanceof Result.Rows rows) {
             return new Result.Rows(
@@ -187,7 +209,7 @@ final class ClientSession implements SqlSession {
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set));
             case Statement.SetTransaction set -> prepareLocal("SET", () -> settings.setValues(set.modes()));
             case Statement.Begin begin -> prepareLocal("BEGIN", () -> transaction.beginBlock(begin));
-            case Statement.Commit _ -> prepareLocal("COMMIT", transaction::endBlock);
+            case Statement.Commit _ -> Execution.withoutRows(transaction::commitBlock);
             case Statement.Rollback _ -> prepareLocal("ROLLBACK", transaction::rollBackBlock);
             case Statement.Savepoint savepoint -> Execution.withoutRows(() -> transaction.executeSavepoint(savepoint));
             case Statement.Unlisten _ -> Execution.withoutRows(() -> new Result.Completion("UNLISTEN"));

@@ -14,9 +14,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
@@ -185,9 +183,8 @@ final class SelectCommands {
 
     private ResultCursor<List<@Nullable Object>> openPreview(BoundedQuery query) throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
-            ProjectNode root = query.plan().root();
             return orderStreamRows(
-                    query, () -> createReplay(1).openRows(root, NamedExpression.toReferences(root.columns()), null));
+                    query, () -> createReplay(1).openAllRows(query.plan().root()));
         }
         TimeConditions.refusePreview(query.plan());
         if (query.limit() == null) {

@@ -44,6 +44,7 @@ final class SessionSettings {
     private final Map<Setting, String> sessionValues = new EnumMap<>(Setting.class);
     private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
     private boolean inTransactionBlock;
+    private boolean hasProposedLocalZone;
 
     SessionSettings(String user) {
         this.user = user;
@@ -69,6 +70,10 @@ final class SessionSettings {
         return inTransactionBlock;
     }
 
+    boolean hasLocalTimeZone() {
+        return hasProposedLocalZone && !startupValues.containsKey(Setting.TIME_ZONE);
+    }
+
     void beginBlock() {
         inTransactionBlock = true;
     }
@@ -81,6 +86,7 @@ final class SessionSettings {
     void setStartupValue(String name, String value, Consumer<String> notices) {
         Setting setting = Setting.requireSetting(name);
         if (NEGOTIATED_SETTINGS.contains(setting) && !setting.acceptsValue(value)) {
+            hasProposedLocalZone |= setting == Setting.TIME_ZONE;
             notices.accept("the session's %s is %s, and not the client's \"%s\""
                     .formatted(setting.getSqlName(), getValue(setting), value));
         } else {

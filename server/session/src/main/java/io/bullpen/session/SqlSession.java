@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlState;
 import io.bullpen.sql.InferredParameter;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,18 @@ public interface SqlSession extends AutoCloseable {
 
     /** Returns true between {@code BEGIN} and {@code COMMIT} or {@code ROLLBACK}. */
     boolean isInTransactionBlock();
+
+    /** Records that the client has received an error with {@code state}. An open transaction block then refuses statements until a rollback. */
+    default void failTransactionBlock(SqlState state) {}
+
+    default boolean hasFailedTransactionBlock() {
+        return false;
+    }
+
+    /** Returns true if the client named a time zone other than UTC at start-up, and did not set {@code TimeZone} in its options. */
+    default boolean hasLocalTimeZone() {
+        return false;
+    }
 
     /** Returns the settings whose current values a PostgreSQL client expects to be sent. */
     Map<String, String> getReportedSettings();

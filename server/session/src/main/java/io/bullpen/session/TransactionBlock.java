@@ -22,6 +22,7 @@ final class TransactionBlock {
     private final LongSupplier changeCounter;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private long changeCountAtBegin;
+    private boolean failed;
 
     TransactionBlock(SessionSettings settings, SessionCursors cursors, LongSupplier changeCounter) {
         this.settings = settings;
@@ -38,7 +39,39 @@ final class TransactionBlock {
         begin.modes().forEach(settings::setValue);
     }
 
-    void endBlock() {
+    void failBlock() {
+        failed = settings.isInTransactionBlock();
+    }
+
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Throws if the block has failed, unless {@code statement} ends it or returns to a savepoint. */
+    void checkStatement(Statement statement) {
+        boolean rollsBack = statement instanceof Statement.Commit
+                || statement instanceof Statement.Rollback
+                || (statement instanceof Statement.Savepoint savepoint
+                        && savepoint.action() == Statement.Savepoint.Action.ROLLBACK);
+        if (failed && !rollsBack) {
+            throw new QueryException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** As in PostgreSQL, {@code COMMIT} of a failed block is a rollback. */
+    Result commitBlock() {
+        if (failed) {
+            rollBackBlock();
+            return new Result.Completion("ROLLBACK");
+        }
+        endBlock();
+        return new Result.Completion("COMMIT");
+    }
+
+    private void endBlock() {
+        failed = false;
         savepoints.clear();
         cursors.endTransaction();
         settings.endBlock();
@@ -71,6 +104,7 @@ final class TransactionBlock {
             case ROLLBACK -> {
                 releaseLaterSavepoints(statement.name());
                 requireNoChanges(savepoints.getLast().changeCount(), "SAVEPOINT " + statement.name());
+                failed = false;
                 yield "ROLLBACK";
             }
         };

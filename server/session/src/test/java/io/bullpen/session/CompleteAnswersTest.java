@@ -3,6 +3,9 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
@@ -123,7 +126,7 @@ class CompleteAnswersTest extends SessionFixture {
         appendTrades(0, 6000);
         var query = QueryTranslator.translateSelect(
                 new SqlText(COUNTS, 0), CommittedRows.listRelations(control.catalog), Map.of(), Instant.EPOCH);
-        assertThatThrownBy(() -> new QueryPreview(log, control, query.plan(), 2000, toNanos(0), notices::add))
+        assertThatThrownBy(() -> new QueryPreview(log, control, query.plan(), 125, toNanos(0), notices::add))
                 .hasMessageContaining("more than 2000 records");
     }
 
@@ -208,5 +211,101 @@ class CompleteAnswersTest extends SessionFixture {
         };
         assertThat(queryRows("SELECT symbol FROM quotes WHERE ts > '1970-01-01'"))
                 .containsExactly("A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1 / (SECOND(ts) - 15) FROM trades WHERE ts BETWEEN :first AND :last",
+                "SELECT SUM(1 / (SECOND(ts) - 9)) OVER (ORDER BY ts ROWS 5 PRECEDING) FROM trades QUALIFY ts BETWEEN :first AND :last",
+                "SELECT SUM(1 / (SECOND(ts) - 29)) FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY window_start, window_end LIMIT 100"
+            })
+    void failsIfAnEvaluationErrorWouldRemoveARow(String sql) {
+        appendTrades(0, 3000);
+        appendTrade(1, ORIGIN_MILLIS + 30_000);
+        assertThatThrownBy(() -> queryRows(bindTimes(sql))).hasMessageContainingAll("division by zero", "offset");
+    }
+
+    /** The errors are in later rows, or in frames that lack their history because no selected row needs it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts FROM trades WHERE 1 / (SECOND(ts) - 21) < 5",
+                "SELECT ts, 1 / (COUNT(*) OVER (ORDER BY ts ROWS 5 PRECEDING) - 1) AS n FROM trades",
+                "SELECT ts FROM trades QUALIFY 1 / (COUNT(*) OVER (ORDER BY ts RANGE INTERVAL '1' SECOND PRECEDING) - 1) < 5",
+                "SELECT ts, SUM(1 / (n - 1)) OVER (ORDER BY ts RANGE INTERVAL '1' SECOND PRECEDING) AS total FROM (SELECT ts, COUNT(*) OVER (ORDER BY ts RANGE INTERVAL '1' SECOND PRECEDING) AS n FROM trades)"
+            })
+    void ignoresEvaluationErrorsOutsideTheRange(String sql) throws InterruptedException {
+        appendTrades(0, 3000);
+        appendTrade(1, ORIGIN_MILLIS + 30_000);
+        assertThat(queryRows(bindTimes("SELECT * FROM (" + sql + ") WHERE ts BETWEEN :first AND :last")))
+                .hasSize(1001);
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void previewsATopicThatWasCreatedAgain() throws InterruptedException {
+        execute("ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2027-01-07 12:00:00'");
+        topics.deleteTopic("trades");
+        topics.ensureTopic("trades", 3);
+        appendTrades(0, 3);
+        assertThat(queryRows("SELECT ts FROM trades LIMIT 10")).hasSize(3);
+        assertFails(
+                "SELECT ts FROM trades WHERE ts > '2027-01-01'",
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "created again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM q", "SUBSCRIBE q FROM EARLIEST"})
+    void readsResultsWhoseOldestExpireAsTheStatementStarts(String sql) throws InterruptedException {
+        execute("CREATE QUERY q WITH ('partitions' = 1) AS SELECT symbol FROM trades");
+        appendValue("bullpen.results.q", 0, "{\"symbol\":\"A\"}");
+        logCalls.clear();
+        logCallListener = () -> {
+            if (logCalls.contains("fetch")) {
+                logCallListener = () -> {};
+                topics.expireRecords("bullpen.results.q");
+                appendValue("bullpen.results.q", 0, "{\"symbol\":\"B\"}");
+            }
+        };
+        execute("DECLARE c CURSOR FOR " + sql);
+        assertThat(queryRows("FETCH ALL FROM c", "symbol")).containsExactly("B");
+    }
+
+    @Test
+    void startsAtARecentCheckpointAfterRetentionHasPassedTheMarks() throws InterruptedException {
+        execute("CREATE QUERY q WITH ('start' = 'earliest') AS SELECT ts FROM trades");
+        appendTrades(0, 3000);
+        appendTrade(1, ORIGIN_MILLIS + 30_000);
+        log.deleteRecords(new LogPartition("trades", 0), 400).join();
+        String range = bindTimes("SELECT ts FROM trades WHERE ts BETWEEN :first AND :last");
+        assertFails(range, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
+
+        var point = new SourcePoint(0, 500, toNanos(ORIGIN_MILLIS + 4790), new RecordCounts(500, 0, 0));
+        control.getRecentOffsets()
+                .addMark(
+                        "trades", new ReplayMark(getDataflow("q").id(), toNanos(ORIGIN_MILLIS + 5000), List.of(point)));
+
+        assertThat(queryRows(range)).hasSize(1001);
+    }
+
+    @Test
+    void returnsARangeThatBeginsAfterTheArrivalOfTheRemovedRecords() throws InterruptedException {
+        topics.useCreateTime("trades");
+        appendTrades(0, 10);
+        control.getRecentOffsets()
+                .addSample(
+                        control.catalog.getStream("trades"),
+                        toNanos(ORIGIN_MILLIS + 100),
+                        log.listOffsets("trades").join());
+        appendTrades(6100, 6200);
+        log.deleteRecords(new LogPartition("trades", 0), 10).join();
+        String range = "SELECT ts FROM trades WHERE ts >= '2027-01-07 00:01:01'";
+
+        assertThat(queryRows(range)).hasSize(100);
+        assertFails(range.replace("01:01", "01:00"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
+        log.deleteRecords(new LogPartition("trades", 0), 11).join();
+        assertFails(range, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.Column;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -46,10 +47,10 @@ class DocumentedExamplesTest extends SessionFixture {
                 longest + " || SUBSTRING(venue, 1, trade_id)",
                 "REPLACE(SUBSTRING('ab', 1, trade_id + 1), 'a', " + longest + ")")) {
             String query = "SELECT CHAR_LENGTH(" + text + ") FROM trades WHERE trade_id < 2";
-            assertThat(queryRows(query + " LIMIT 5"))
+            assertThat(queryRows(query + " AND trade_id < 1 LIMIT 5"))
                     .containsExactly("2097152")
                     .isEqualTo(computeExpectedRows(SqlText.of(query)));
-            assertThat(notices.getLast()).contains("overflow");
+            assertThatThrownBy(() -> queryRows(query + " LIMIT 5")).hasMessageContaining("overflow");
         }
     }
 

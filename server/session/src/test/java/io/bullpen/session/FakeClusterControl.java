@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
@@ -21,6 +22,7 @@ final class FakeClusterControl implements ClusterControl {
 
     volatile ClusterStatus status = new ClusterStatus(List.of());
     final StatisticsStore statistics = new StatisticsStore();
+    private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
     volatile Hold lastHold = new Hold.Nothing();
     final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
@@ -36,6 +38,11 @@ final class FakeClusterControl implements ClusterControl {
             catalog = unreadCatalog;
         }
         return CompletableFuture.completedFuture(catalog);
+    }
+
+    @Override
+    public RecentOffsets getRecentOffsets() {
+        return recentOffsets;
     }
 
     @Override

@@ -13,7 +13,6 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.value.ResultCursor;
@@ -168,9 +167,8 @@ class ReadStatementsTest extends SessionFixture {
         assertThat(logCalls).containsOnly("describeTopic", "listOffsets", "openReader", "fetch", "close");
         assertThat(Collections.frequency(logCalls, "close")).isEqualTo(Collections.frequency(logCalls, "openReader"));
 
-        assertThat(queryRows("SELECT 2 / (SECOND(ts) - 55) FROM trades LIMIT 5"))
-                .containsExactly("1");
-        assertThat(notices.getLast()).contains("evaluation errors");
+        assertThatThrownBy(() -> queryRows("SELECT 2 / (SECOND(ts) - 55) FROM trades LIMIT 5"))
+                .hasMessageContaining("division by zero");
         assertFails(COUNTS, SqlState.FEATURE_NOT_SUPPORTED, "add LIMIT");
     }
 
@@ -192,7 +190,6 @@ class ReadStatementsTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N47", message = "needs more than 2000 records")
     void previewsAStreamWithoutMarksAtTheRecordLimit() throws InterruptedException {
         assertPreviewAtRecordLimit(/* hasMark= */ false);
     }

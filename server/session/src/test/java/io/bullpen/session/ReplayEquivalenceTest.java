@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ReferenceEntry;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReplayEquivalenceTest extends SessionFixture {
     private static final String BARS =
             "SELECT symbol, window_time AS t, SUM(bits) AS total FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY symbol, window_start, window_end, window_time";
+    private static final String FALLIBLE_SUM = "SUM(bits / SIGN(bits % 7 - 1))";
     private static final String UNION = "SELECT * FROM trades UNION ALL SELECT * FROM quotes";
     private static final String PAIRS =
             "SELECT l.symbol, l.ts AS t, l.bits + COALESCE(r.bits, 0) AS total FROM trades l %s JOIN quotes r ON l.symbol = r.symbol AND %s";
@@ -48,7 +50,7 @@ class ReplayEquivalenceTest extends SessionFixture {
                 "SELECT symbol, ts + INTERVAL '1' SECOND AS t, bits AS total FROM trades WHERE bits % 3 = 1",
                 "SELECT symbol, FLOOR(ts TO SECOND) AS t, bits AS total FROM (" + UNION + ")",
                 BARS,
-                BARS.replace("SUM(bits)", "SUM(bits / SIGN(bits % 7 - 1))"),
+                BARS.replace("SUM(bits)", FALLIBLE_SUM),
                 BARS + " UNION ALL SELECT symbol, ts, bits FROM quotes",
                 GROUPS.formatted(
                         "window_start",
@@ -104,6 +106,12 @@ class ReplayEquivalenceTest extends SessionFixture {
                     .sorted()
                     .toArray();
             String bounded = "SELECT * FROM (" + sql + ") WHERE " + bounds.formatted(times);
+            if (sql.contains(FALLIBLE_SUM)
+                    && readsFailingRow(
+                            bounds.replace("IN (%s, %s)", "BETWEEN %s AND %s").formatted(times))) {
+                assertThatThrownBy(() -> queryRows(bounded)).as(bounded).hasMessageContaining("division by zero");
+                continue;
+            }
             assertThat(queryRows(bounded, "symbol", "total"))
                     .as(bounded)
                     .containsExactlyInAnyOrderElementsOf(computeResults(bounded, false).stream()
@@ -122,6 +130,13 @@ class ReplayEquivalenceTest extends SessionFixture {
         assertThat(queryRows("COMPARE QUERY q WITH (" + sql + ") WHERE t < '2027-01-07 23:59:30'"))
                 .isEmpty();
         assertThat(notices.getLast()).isEqualTo("results that are equal: " + results.size());
+    }
+
+    /** Returns true if a row on which {@link #FALLIBLE_SUM} fails lies in a window that satisfies {@code condition}. */
+    private boolean readsFailingRow(String condition) {
+        String failingBars = BARS.replace("GROUP BY", "WHERE bits % 7 = 1 GROUP BY");
+        return !computeResults("SELECT * FROM (" + failingBars + ") WHERE " + condition, false)
+                .isEmpty();
     }
 
     private List<String> listSourceRecords(String sql) {

@@ -95,7 +95,6 @@ class ReplayStatementsTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N46", message = "first previewed second")
     void previewsTheNewestRowsBesideAnEmptyBranch() throws InterruptedException {
         for (int second = 0; second < 6000; second++) {
             appendSeconds(second % 2, second);

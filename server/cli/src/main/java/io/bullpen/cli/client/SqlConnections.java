@@ -65,6 +65,8 @@ public final class SqlConnections {
                 properties.setProperty(SqlUrl.getDriverName(name), value);
             }
         });
+        // Timestamps then have one type and one text form, whatever the zone of this machine.
+        properties.setProperty("options", (properties.getProperty("options", "") + " -c TimeZone=UTC").strip());
         return properties;
     }
 

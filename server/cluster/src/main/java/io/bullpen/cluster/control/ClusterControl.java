@@ -46,6 +46,10 @@ public interface ClusterControl {
 
     StatisticsStore getStatistics();
 
+    default RecentOffsets getRecentOffsets() {
+        return new RecentOffsets();
+    }
+
     /** Returns the counters of a query's operators by node ID, from each task of {@code dataflow} that answers in time. */
     CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId);
 

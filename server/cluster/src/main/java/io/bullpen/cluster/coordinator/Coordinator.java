@@ -13,6 +13,7 @@ import io.bullpen.cluster.adaptation.StrategyAdapter;
 import io.bullpen.cluster.control.CatalogWriter;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.LeaderVerifier;
@@ -64,6 +65,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final CatalogLog catalogLog;
     private final LeaderVerifier leaderVerifier;
     private final StatisticsStore statistics = new StatisticsStore();
+    private final RecentOffsets recentOffsets = new RecentOffsets();
     private final ProfileRequests profiles;
     private final PauseDetector pauses;
     private final LeaseMonitor lease = new LeaseMonitor();
@@ -137,6 +139,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         ClusterStatus status = current == null ? new ClusterStatus(List.of()) : current.getStatus();
         long silenceMillis = catalogLog.getSilenceMillis();
         return status.withLogSilence(silenceMillis, pauses.measurePauseMillis(silenceMillis));
+    }
+
+    @Override
+    public RecentOffsets getRecentOffsets() {
+        return recentOffsets;
     }
 
     @Override

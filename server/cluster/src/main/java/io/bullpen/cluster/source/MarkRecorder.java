@@ -6,6 +6,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
@@ -16,18 +17,35 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time. */
+/** Copies the replay points of a checkpoint to its stream's marks, once per interval of event time, and maintains {@link RecentOffsets}. */
 public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 5000;
     private static final long MARK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+    private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     public void start() {
         term.repeatForEach(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> control.getCatalog().streams().keySet(),
-                table -> Futures.collectAll(control.getCatalog().listDataflows(table).stream()
-                        .map(dataflow -> recordDueMark(control.getCatalog().getStream(table), dataflow))
-                        .toList()));
+                this::pollStream);
+    }
+
+    private CompletableFuture<?> pollStream(String table) {
+        Catalog catalog = control.getCatalog();
+        StreamEntry stream = catalog.getStream(table);
+        List<DataflowEntry> dataflows = catalog.listDataflows(table);
+        RecentOffsets recent = control.getRecentOffsets();
+        recent.pruneEntries(catalog);
+        if (dataflows.isEmpty() && recent.getLastSampleNanos(stream) + SAMPLE_INTERVAL_NANOS <= term.getEpochNanos()) {
+            return log.listOffsets(stream.table().topic())
+                    .thenAcceptAsync(offsets -> recent.addSample(stream, term.getEpochNanos(), offsets), term);
+        }
+        dataflows.stream()
+                .filter(dataflow -> !dataflow.isSideOutputPass())
+                .forEach(dataflow -> recent.addMark(table, control.getStatus().findCheckpoint(dataflow, table)));
+        return Futures.collectAll(dataflows.stream()
+                .map(dataflow -> recordDueMark(stream, dataflow))
+                .toList());
     }
 
     private CompletableFuture<Catalog> recordDueMark(StreamEntry stream, DataflowEntry dataflow) {

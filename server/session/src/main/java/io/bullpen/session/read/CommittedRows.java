@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** The rows in a query's result topic. It fetches only when the client asks for more, so a slow client delays nobody. */
 public final class CommittedRows implements ResultCursor<List<@Nullable Object>> {
     private static final String POSITION_COLUMN = "bullpen_position";
+    private static final int MAX_OPEN_ATTEMPTS = 8;
+
+    private interface Factory {
+        CommittedRows createRows() throws InterruptedException;
+    }
 
     private final TopicReader reader;
     private final ResultWriters writers;
@@ -56,14 +61,44 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     /** Opens the rows that the topic holds now. */
     public static CommittedRows openSnapshot(LogService log, ClusterControl control, QueryEntry entry)
             throws InterruptedException {
+        return openFromEarliest(() -> createSnapshot(log, control, entry));
+    }
+
+    /** Opens the unbounded sequence of rows after {@code position}. */
+    public static CommittedRows openSubscription(
+            LogService log, ClusterControl control, QueryEntry entry, String position) throws InterruptedException {
+        Factory factory = () -> createSubscription(log, control, entry, position);
+        return position.equalsIgnoreCase("earliest") ? openFromEarliest(factory) : factory.createRows();
+    }
+
+    /** Retention can remove the oldest rows just after their offsets are listed. The statement then begins again. */
+    private static CommittedRows openFromEarliest(Factory factory) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            CommittedRows rows = factory.createRows();
+            Topic topic = rows.reader.getTopic();
+            try {
+                if (topic.offsets().stream().anyMatch(range -> range.start() < range.end())) {
+                    rows.fetchRecords();
+                }
+                return rows;
+            } catch (InterruptedException | RuntimeException failure) {
+                rows.close();
+                if (attempt == MAX_OPEN_ATTEMPTS || !(failure instanceof QueryException) || !topic.hasLostRecords()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private static CommittedRows createSnapshot(LogService log, ClusterControl control, QueryEntry entry)
+            throws InterruptedException {
         Topic topic = Topic.describeTopic(log, entry.topic());
         ResultWriters writers = new ResultWriters(control, entry, topic.id());
         writers.requireCompatible(true);
         return new CommittedRows(new TopicReader(topic, topic.offsets()), writers, null);
     }
 
-    /** Opens the unbounded sequence of rows after {@code position}. */
-    public static CommittedRows openSubscription(
+    private static CommittedRows createSubscription(
             LogService log, ClusterControl control, QueryEntry entry, String position) throws InterruptedException {
         Topic topic = Topic.describeTopic(log, entry.topic());
         ResultWriters writers = new ResultWriters(control, entry, topic.id());

@@ -1,7 +1,7 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
@@ -22,6 +22,9 @@ final class PreviewRange {
 
     /** Each further attempt halves the time between the start and the newest record. */
     private static final int MAX_SEEK_ATTEMPTS = 8;
+
+    /** The records before the start only give the watermarks and are not retained, so a preview may read more of them. */
+    private static final int SCAN_LIMIT_FACTOR = 16;
 
     private static final int MIN_PARTITION_RECORDS = 1024;
 
@@ -65,32 +68,39 @@ final class PreviewRange {
     }
 
     /** Moves {@code ranges} to offsets with known watermarks, and returns the time from which they have every row. */
-    static long seekStart(List<PreviewRange> ranges, ClusterStatus status, long maxRecordCount)
+    static long seekStart(List<PreviewRange> ranges, ClusterControl control, long maxRecordCount)
             throws InterruptedException {
-        long startNanos =
+        long probedStartNanos =
                 ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
         long endNanos =
                 ranges.stream().mapToLong(range -> range.newestNanos).max().orElseThrow();
-        for (int attempt = 0; attempt < MAX_SEEK_ATTEMPTS; attempt++) {
-            long completeNanos = startNanos;
-            for (PreviewRange range : ranges) {
-                completeNanos = Math.max(completeNanos, range.seekTime(startNanos, status));
-                range.complete &= attempt == 0;
+        long maxScannedCount = SCAN_LIMIT_FACTOR * maxRecordCount;
+        for (long recordLimit : List.of(maxRecordCount, maxScannedCount)) {
+            long startNanos = probedStartNanos;
+            for (int attempt = 0; attempt < MAX_SEEK_ATTEMPTS; attempt++) {
+                long completeNanos = startNanos;
+                for (PreviewRange range : ranges) {
+                    completeNanos = Math.max(completeNanos, range.seekTime(startNanos, control));
+                }
+                if (ranges.stream().mapToLong(PreviewRange::countRecords).sum() <= recordLimit) {
+                    for (PreviewRange range : ranges) {
+                        range.complete &= attempt == 0;
+                    }
+                    return completeNanos;
+                }
+                startNanos = Math.max(startNanos, startNanos / 2 + endNanos / 2);
             }
-            if (ranges.stream().mapToLong(PreviewRange::countRecords).sum() <= maxRecordCount) {
-                return completeNanos;
-            }
-            startNanos = Math.max(startNanos, startNanos / 2 + endNanos / 2);
         }
         throw new QueryException(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 "the preview needs more than %d records to tell which are late, because no standing query of the stream has a recent checkpoint; bound the event time in WHERE, or use CREATE QUERY"
-                        .formatted(maxRecordCount));
+                        .formatted(maxScannedCount));
     }
 
     /** Returns {@code startNanos}, or a later time if retention has removed the watermark of some rows after it. */
-    private long seekTime(long startNanos, ClusterStatus status) throws InterruptedException {
-        StartPoints start = new RangeSeek(input, startNanos).findRetainedPoints(status);
+    private long seekTime(long startNanos, ClusterControl control) throws InterruptedException {
+        StartPoints start =
+                new RangeSeek(input, startNanos, control.getRecentOffsets()).findRetainedPoints(control.getStatus());
         startPoints = start.points();
         long completeNanos = startNanos;
         for (SourcePoint point : startPoints) {

@@ -30,12 +30,10 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     private final List<PreviewSource> sources;
     private final LocalDataflow dataflow;
     private final PreviewSteps steps;
-    private final Consumer<String> notices;
     private final LocalOutput output;
     private final int maxMebibytes;
     private final boolean sortsByTime;
     private final LongSupplier fetchPausesMillis;
-    private boolean errorReported;
 
     /** Locates at most {@code maxRecordCount} recent records, and sends a notice that describes them. */
     public QueryPreview(
@@ -48,18 +46,17 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             throws InterruptedException {
         List<PreviewInput> inputs = new ArrayList<>();
         for (StreamTable table : plan.getStreams()) {
-            inputs.add(
-                    new PreviewInput(Topic.describeTopic(log, table.topic()), table, control.getCatalog(), nowNanos));
+            inputs.add(PreviewInput.createForCurrentTopic(
+                    Topic.describeTopic(log, table.topic()), table, control.getCatalog(), nowNanos));
         }
         // Twice the window size contains a whole window, however the windows are aligned.
         List<PreviewRange> ranges = PreviewRange.findRanges(
                 inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
-        long startNanos = PreviewRange.seekStart(ranges, control.getStatus(), maxRecordCount);
+        long startNanos = PreviewRange.seekStart(ranges, control, maxRecordCount);
         notices.accept(describeRanges(plan, ranges, startNanos));
-        this.notices = notices;
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
         dataflow = new LocalDataflow(plan, startNanos, control.getCatalog());
-        output = new LocalOutput(plan.columns(), this::reportError);
+        output = new LocalOutput(plan.columns(), ErrorRecord::failStatement);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
         maxMebibytes = MAX_MEBIBYTES;
         sortsByTime = false;
@@ -74,14 +71,13 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
             PreviewSteps steps,
             int maxMebibytes,
             LongSupplier fetchPausesMillis,
-            Consumer<String> notices) {
+            Consumer<ErrorRecord> errorListener) {
         this.sources = sources;
         this.dataflow = dataflow;
         this.steps = steps;
         this.maxMebibytes = maxMebibytes;
         this.fetchPausesMillis = fetchPausesMillis;
-        this.notices = notices;
-        output = new LocalOutput(plan.columns(), this::reportError);
+        output = new LocalOutput(plan.columns(), errorListener);
         sortsByTime = true;
     }
 
@@ -121,13 +117,6 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     @Override
     public void close() {
         sources.forEach(PreviewSource::close);
-    }
-
-    private void reportError(ErrorRecord record) {
-        if (!errorReported) {
-            errorReported = true;
-            notices.accept("evaluation errors remove rows from the result; the first is " + record.text());
-        }
     }
 
     private void checkLimits() throws InterruptedException {

@@ -7,6 +7,7 @@ import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
@@ -29,8 +30,10 @@ final class RangeSeek {
     private final StreamEntry stream;
     private final List<OffsetRange> retained;
     private final long startNanos;
+    private final RecentOffsets recentOffsets;
 
-    RangeSeek(PreviewInput input, long startNanos) {
+    RangeSeek(PreviewInput input, long startNanos, RecentOffsets recentOffsets) {
+        this.recentOffsets = recentOffsets;
         this.input = input;
         this.stream = input.catalog().getStream(input.table().name());
         this.retained = stream.listReplayableOffsets(input.topic().offsets());
@@ -87,8 +90,9 @@ final class RangeSeek {
             SourcePoint indexed = SourcePoint.selectPoint(timestampPoints, partition);
             long firstOffset = input.topic().offsets().get(partition).start();
             // The index lacks the removed records. Only timestamps that the broker assigns are known to be lower there.
-            boolean excludesRemovedRecords =
-                    marked.offset() >= firstOffset || (input.topic().logAppendTime() && indexed.offset() > firstOffset);
+            boolean excludesRemovedRecords = marked.offset() >= firstOffset
+                    || (input.topic().logAppendTime() && indexed.offset() > firstOffset)
+                    || hasArrivedBeforeStart(partition, firstOffset);
             points.add(
                     excludesRemovedRecords && indexed.offset() > marked.offset()
                             ? new SourcePoint(partition, indexed.offset(), marked.watermarkNanos())
@@ -97,12 +101,21 @@ final class RangeSeek {
         return points;
     }
 
+    /** Returns true if the records below {@code offset} arrived too early for a reader to accept a time from the start on. */
+    private boolean hasArrivedBeforeStart(int partition, long offset) {
+        Long skewNanos = input.table().maxFutureSkewNanos();
+        return skewNanos != null
+                && addSaturated(recentOffsets.findArrivalNanos(stream, partition, offset), skewNanos) < startNanos;
+    }
+
     private List<ReplayMark> listMarks(ClusterStatus status) {
         String table = input.table().name();
         return Stream.concat(
                         stream.marks().stream(),
                         input.catalog().listDataflows(table).stream()
-                                .flatMap(dataflow -> status.listMarks(dataflow, table).stream()))
+                                .flatMap(dataflow -> Stream.concat(
+                                        status.listMarks(dataflow, table).stream(),
+                                        recentOffsets.listMarks(dataflow.id(), table).stream())))
                 .toList();
     }
 

@@ -34,6 +34,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,11 +114,26 @@ public final class Replay {
      */
     public ResultCursor<List<@Nullable Object>> openRows(
             LogicalNode node, List<Expression> values, @Nullable QueryEntry origin) throws InterruptedException {
-        return runPlan(new HistorySearch(this, origin).limitHistory(node, TimeRange.ALL), values, origin);
+        AtomicBoolean errorReported = new AtomicBoolean();
+        return runPlan(new HistorySearch(this, origin).limitHistory(node, TimeRange.ALL), values, origin, record -> {
+            if (!errorReported.getAndSet(true)) {
+                notices.accept("evaluation errors remove rows from the result; the first is " + record.text());
+            }
+        });
+    }
+
+    /** Is {@link #openRows} for a {@code SELECT}, which fails if an evaluation error would remove a row. */
+    public ResultCursor<List<@Nullable Object>> openAllRows(ProjectNode root) throws InterruptedException {
+        LogicalNode limited = new HistorySearch(this, null).limitHistory(root, TimeRange.ALL);
+        return runPlan(
+                TimeAnalysis.restrictInputTimes(limited, TimeRange.ALL),
+                NamedExpression.toReferences(root.columns()),
+                null,
+                ErrorRecord::failStatement);
     }
 
     boolean hasRows(LogicalNode node, @Nullable QueryEntry origin) throws InterruptedException {
-        try (var rows = runPlan(node, List.of(), origin)) {
+        try (var rows = runPlan(node, List.of(), origin, _ -> {})) {
             return !rows.readBatch().isEmpty();
         }
     }
@@ -132,7 +148,7 @@ public final class Replay {
             PreviewInput input = describeInput(
                     CatalogLookup.requireStream(control.getCatalog(), name).table());
             List<SourcePoint> originPoints = listOriginPoints(input, origin);
-            if (new RangeSeek(input, timeNanos)
+            if (new RangeSeek(input, timeNanos, control.getRecentOffsets())
                     .findPoints(originPoints, control.getStatus()).stream()
                             .anyMatch(point -> point.offset()
                                     > SourcePoint.selectPoint(originPoints, point.partition())
@@ -144,7 +160,8 @@ public final class Replay {
     }
 
     private ResultCursor<List<@Nullable Object>> runPlan(
-            LogicalNode node, List<Expression> values, @Nullable QueryEntry origin) throws InterruptedException {
+            LogicalNode node, List<Expression> values, @Nullable QueryEntry origin, Consumer<ErrorRecord> errorListener)
+            throws InterruptedException {
         TimeRange outputTimes = TimeAnalysis.boundOutputTimes(node);
         if (outputTimes.isEmpty()) {
             return List::of;
@@ -175,7 +192,7 @@ public final class Replay {
                     new PreviewSteps(plan, startNanos, endNanos),
                     maxMebibytes,
                     new QuotaBackoff(log)::computePauseMillis,
-                    notices);
+                    errorListener);
         } catch (InterruptedException | RuntimeException e) {
             sources.forEach(PreviewSource::close);
             throw e;
@@ -202,7 +219,7 @@ public final class Replay {
         PreviewInput input = describeInput(table);
         List<SourcePoint> points = times.isEmpty()
                 ? List.of()
-                : new RangeSeek(input, times.firstNanos())
+                : new RangeSeek(input, times.firstNanos(), control.getRecentOffsets())
                         .findPoints(listOriginPoints(input, origin), control.getStatus());
         List<OffsetRange> ranges = points.stream()
                 .map(point -> new OffsetRange(

@@ -34,6 +34,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.time.Instant;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,10 +46,58 @@ import java.util.stream.IntStream;
 public final class TimeAnalysis {
     private TimeAnalysis() {}
 
-    /** Returns true if a predicate in {@code plan} bounds an event time. */
+    /** Returns true if a predicate in {@code plan} bounds an event time, or if the plan has no result at any time. */
     public static boolean hasTimeBound(LogicalPlan plan) {
-        return plan.listNodes(FilterNode.class).stream()
-                .anyMatch(filter -> !boundOutputTimes(filter).equals(TimeRange.ALL));
+        // A predicate that no row satisfies only removes its own branch of a union or join.
+        return boundOutputTimes(plan.root()).isEmpty()
+                || plan.listNodes(FilterNode.class).stream()
+                        .map(TimeAnalysis::boundPredicateTimes)
+                        .anyMatch(times -> !times.isEmpty() && !times.equals(TimeRange.ALL));
+    }
+
+    private static TimeRange boundPredicateTimes(FilterNode filter) {
+        return boundTimes(TimeConditions.removeUnusedOperands(filter.predicate()), true, filter.input());
+    }
+
+    /**
+     * Returns a plan with the results of {@code node} at the {@code required} times, whose operators receive no other rows. Those may
+     * derive from a partial window or frame, so their evaluation errors are not the query's.
+     */
+    static LogicalNode restrictInputTimes(LogicalNode node, TimeRange required) {
+        TimeRange times = required.intersect(boundOutputTimes(node));
+        List<LogicalNode> inputs = new ArrayList<>();
+        for (LogicalNode input : node.getInputs()) {
+            TimeRange inputTimes = boundInputTimes(node, inputs.size(), times)
+                    .intersect(
+                            switch (node) {
+                                case WindowAggregateNode aggregate -> boundWholeWindows(aggregate.window(), times);
+                                case RowTopNNode topN -> boundWholeWindows(topN.window(), times);
+                                default -> TimeRange.ALL;
+                            });
+            LogicalNode restricted = restrictInputTimes(input, inputTimes);
+            // A projection reports no error by itself, and GAP_FILL must directly follow its aggregate.
+            boolean needsFilter =
+                    !inputTimes.equals(TimeRange.ALL) && !(node instanceof ProjectNode || node instanceof GapFillNode);
+            inputs.add(needsFilter ? new FilterNode(restricted, inputTimes.toPredicate()) : restricted);
+        }
+        return node.withInputs(inputs);
+    }
+
+    /** Bounds the times within the windows whose results are at {@code resultTimes}. */
+    private static TimeRange boundWholeWindows(Window window, TimeRange resultTimes) {
+        if (resultTimes.isEmpty()) {
+            return resultTimes;
+        }
+        WindowGrid grid = new WindowGrid(window);
+        // An earlier window may start outside the range of a long.
+        long minNanos = Long.MIN_VALUE + grid.computeMaxLengthNanos();
+        return new TimeRange(
+                resultTimes.firstNanos() > minNanos
+                        ? grid.findResultStartNanos(resultTimes.firstNanos())
+                        : Long.MIN_VALUE,
+                resultTimes.hasEnd() && resultTimes.lastNanos() > minNanos
+                        ? grid.getPanes().getStartNanos(grid.getPanes().getIndex(resultTimes.lastNanos() + 1)) - 1
+                        : Long.MAX_VALUE);
     }
 
     /** Bounds the event times of the rows that {@code node} produces from any input. */
@@ -57,10 +106,7 @@ public final class TimeAnalysis {
                 .mapToObj(index -> boundOutputTimes(node.getInputs().get(index)).minus(boundInputShift(node, index)))
                 .toList();
         return switch (node) {
-            case FilterNode filter ->
-                inputs.getFirst()
-                        .intersect(boundTimes(
-                                TimeConditions.removeUnusedOperands(filter.predicate()), true, filter.input()));
+            case FilterNode filter -> inputs.getFirst().intersect(boundPredicateTimes(filter));
             case UnionNode _ -> inputs.stream().reduce(TimeRange.EMPTY, TimeRange::span);
             case StreamJoinNode join when join.outer() -> inputs.getFirst();
             case ScanNode _,

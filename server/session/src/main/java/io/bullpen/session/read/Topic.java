@@ -9,6 +9,7 @@ import io.bullpen.environment.log.TopicDescription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 
 /** A topic as it was when a statement started. {@code offsets} has the range of each partition. */
 record Topic(LogService log, String name, String id, boolean logAppendTime, List<OffsetRange> offsets) {
@@ -25,6 +26,17 @@ record Topic(LogService log, String name, String id, boolean logAppendTime, List
         return awaitResponse(log.describeTopic(name))
                 .filter(current -> current.id().equals(id))
                 .isEmpty();
+    }
+
+    /** Returns true if the topic still exists, and the start of a partition has passed that in {@code offsets}. */
+    boolean hasLostRecords() throws InterruptedException {
+        if (isDeleted()) {
+            return false;
+        }
+        List<OffsetRange> current = awaitResponse(log.listOffsets(name));
+        return IntStream.range(0, Math.min(offsets.size(), current.size()))
+                .anyMatch(partition ->
+                        current.get(partition).start() > offsets.get(partition).start());
     }
 
     /** Waits for a request to the log, and converts its failure into an error for the user. */

@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -146,6 +147,12 @@ final class StrictFunctions {
         double logarithm = base > 0 ? StrictMath.log(number) / StrictMath.log(base) : Double.NaN;
         double nearest = Math.rint(logarithm);
         double power = StrictMath.pow(base, nearest);
+        if (Math.abs(nearest) < 1e9 && Math.abs(number - power) <= Math.ulp(power)) {
+            // Here the last bit of the power decides, which StrictMath does not always round correctly.
+            power = new BigDecimal(base)
+                    .pow((int) nearest, MathContext.DECIMAL128)
+                    .doubleValue();
+        }
         if (base > 1 ? number >= power : number <= power) {
             logarithm = Math.max(logarithm, nearest);
         }
