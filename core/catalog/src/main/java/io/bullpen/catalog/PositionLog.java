@@ -24,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
@@ -66,20 +67,29 @@ public final class PositionLog {
     /**
      * One task's part of a {@link SavedState}, stored under the ID of the query.
      *
+     * @param file the task's own state, or null if the state was copied
      * @param replayPoints those of the task's source partitions
      * @param readPositions how far the task had read them
+     * @param copiedStates the copies of the state files of this task's share of the tasks that wrote the original
      */
     @Stored("SavedPart")
     public record SavedPart(
             @Stored("generation") int generation,
             @Stored("task") int task,
             @Stored("taskCount") int taskCount,
-            @Stored("file") Checkpoint.StateFile file,
+            @Stored("file") Checkpoint.@Nullable StateFile file,
             @Stored("replayPoints") List<SourcePoint> replayPoints,
 
             @Stored(value = "readPositions", defaultJson = "{}")
-            Map<Integer, ReadPosition> readPositions)
-            implements Progress {}
+            Map<Integer, ReadPosition> readPositions,
+
+            @Stored(value = "copiedStates", defaultJson = "[]")
+            List<List<Checkpoint.StateFile>> copiedStates)
+            implements Progress {
+        List<List<Checkpoint.StateFile>> listTaskStates() {
+            return file == null ? copiedStates : List.of(List.of(file));
+        }
+    }
 
     public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
         String key = dataflowId + "/"
@@ -142,7 +152,9 @@ public final class PositionLog {
                             parts.stream()
                                     .flatMap(part -> part.replayPoints().stream())
                                     .toList(),
-                            parts.stream().map(part -> List.of(part.file())).toList(),
+                            parts.stream()
+                                    .flatMap(part -> part.listTaskStates().stream())
+                                    .toList(),
                             List.of()),
                     parts.stream()
                             .flatMap(part -> part.readPositions().entrySet().stream())

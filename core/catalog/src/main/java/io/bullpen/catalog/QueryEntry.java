@@ -112,7 +112,11 @@ public record QueryEntry(
     }
 
     public QueryEntry withStateSavedAtEnd(boolean saved) {
-        return withState(query, transfer.withSavedAtEnd(saved));
+        return withState(query, transfer.withSavedAtEnd(saved, /* newCopiedAtEnd= */ false));
+    }
+
+    public QueryEntry withStateCopiedAtEnd() {
+        return withState(query, transfer.withSavedAtEnd(/* newSavedAtEnd= */ true, /* newCopiedAtEnd= */ true));
     }
 
     public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {

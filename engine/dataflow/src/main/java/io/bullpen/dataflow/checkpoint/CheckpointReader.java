@@ -15,6 +15,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
@@ -54,20 +55,32 @@ final class CheckpointReader {
             Checkpoint checkpoint,
             int task,
             List<StoredState> taskStates) {
+        return runWithReader(
+                log,
+                scope,
+                pages,
+                topic,
+                files -> files.listFiles(checkpoint, task).thenCompose(listed -> files.readFiles(listed, taskStates)));
+    }
+
+    /** Runs {@code action} with a reader of {@code topic}, and closes that when the action or the scope ends. */
+    static <T> CompletableFuture<T> runWithReader(
+            LogService log,
+            Scope scope,
+            PageStore pages,
+            String topic,
+            Function<CheckpointReader, CompletableFuture<T>> action) {
         LogReader reader = log.openReader();
         // The scope outlives the reader, and must not keep its buffers.
         List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
         scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
-        CheckpointReader files = new CheckpointReader(scope, pages, reader, topic);
-        return files.listFiles(checkpoint, task)
-                .thenCompose(listed -> files.readFiles(listed, taskStates))
-                .whenComplete((_, _) -> {
-                    openReaders.clear();
-                    reader.close();
-                });
+        return action.apply(new CheckpointReader(scope, pages, reader, topic)).whenComplete((_, _) -> {
+            openReaders.clear();
+            reader.close();
+        });
     }
 
-    private CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
+    CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
         int firstTask = checkpoint.taskStates().size();
         if (task < firstTask) {
             return CompletableFuture.completedFuture(checkpoint.taskStates().get(task));
@@ -112,6 +125,12 @@ final class CheckpointReader {
     }
 
     private CompletableFuture<Void> readFile(Checkpoint.StateFile file, Consumer<ByteSlice> partConsumer) {
+        return readRange(file, file.offsets(), partConsumer).thenAccept(byteCount -> checkLength(file, byteCount));
+    }
+
+    /** Passes the parts of {@code file} within {@code offsets} to {@code partConsumer}, and returns their total length. */
+    CompletableFuture<Long> readRange(
+            Checkpoint.StateFile file, OffsetRange offsets, Consumer<ByteSlice> partConsumer) {
         AtomicLong byteCount = new AtomicLong();
         LogPartition partition = new LogPartition(topic, file.partition());
         Consumer<RecordCursor> visitor = record -> {
@@ -124,16 +143,22 @@ final class CheckpointReader {
             }
         };
         long fetchBytes = Math.min(file.byteCount(), pages.getReservation().getThreadShareBytes() / FETCH_DIVISOR);
-        return PartitionScanner.scanRange(reader, scope, partition, file.offsets(), fetchBytes, visitor)
+        return PartitionScanner.scanRange(reader, scope, partition, offsets, fetchBytes, visitor)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         MissingData.translateFailure("the records of state file " + file.name(), failure)))
-                .thenRun(() -> {
-                    if (byteCount.get() != file.byteCount()) {
-                        throw new QueryException(
-                                SqlState.DATA_CORRUPTED,
-                                "state file %s in %s has %d bytes, expected %d"
-                                        .formatted(file.name(), partition, byteCount.get(), file.byteCount()));
-                    }
-                });
+                .thenApply(_ -> byteCount.get());
+    }
+
+    void checkLength(Checkpoint.StateFile file, long byteCount) {
+        if (byteCount != file.byteCount()) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "state file %s in %s has %d bytes, expected %d"
+                            .formatted(
+                                    file.name(),
+                                    new LogPartition(topic, file.partition()),
+                                    byteCount,
+                                    file.byteCount()));
+        }
     }
 }

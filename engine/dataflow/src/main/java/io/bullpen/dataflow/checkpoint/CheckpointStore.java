@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,10 +55,12 @@ public final class CheckpointStore {
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
 
+    /** {@code contents} is empty if the state is copied from {@code source}. */
     private record QueryState(
             int queryId,
             Position position,
             PageList contents,
+            @Nullable StateSource source,
             List<SourcePoint> replayPoints,
             Map<Integer, ReadPosition> readPositions) {}
 
@@ -91,7 +94,14 @@ public final class CheckpointStore {
             PageList contents,
             List<SourcePoint> replayPoints,
             Map<Integer, ReadPosition> readPositions) {
-        queryStates.add(new QueryState(queryId, position, contents, replayPoints, readPositions));
+        queryStates.add(new QueryState(queryId, position, contents, null, replayPoints, readPositions));
+    }
+
+    /** Is {@link #addQueryState} for state that stays in the files of {@code source} until then. */
+    public void addQueryStateCopy(
+            int queryId, StateSource source, List<SourcePoint> replayPoints, Map<Integer, ReadPosition> readPositions) {
+        queryStates.add(new QueryState(
+                queryId, source.checkpoint().position(), new PageList(), source, replayPoints, readPositions));
     }
 
     /** Forgets the state of the queries that another generation has stored, before its checkpoint at {@code checkpoint}. */
@@ -157,20 +167,46 @@ public final class CheckpointStore {
     }
 
     private CompletableFuture<?> commitQueryState(QueryState state) {
+        String queryTopic = namespace.getCheckpointTopic(state.queryId());
+        return state.source() == null
+                ? commitFile(queryTopic, "saved", state.contents())
+                        .thenComposeAsync(file -> commitSavedPart(state, file, List.of()), scope)
+                : copyFiles(state.source(), queryTopic)
+                        .thenComposeAsync(copies -> commitSavedPart(state, null, copies), scope);
+    }
 
-        return commitFile(namespace.getCheckpointTopic(state.queryId()), "saved", state.contents())
-                .thenComposeAsync(
-                        file -> {
-                            var part = new PositionLog.SavedPart(
-                                    task.id().generation(),
-                                    task.id().index(),
-                                    task.getTaskCount(),
-                                    file,
-                                    state.replayPoints(),
-                                    state.readPositions());
-                            return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
-                        },
-                        scope);
+    /** Each task copies the files of consecutive writers, so the parts of all tasks list them in their original order. */
+    private CompletableFuture<List<List<Checkpoint.StateFile>>> copyFiles(StateSource source, String queryTopic) {
+        int writerCount = source.checkpoint().countTasks();
+        List<Integer> writers = IntStream.range(0, writerCount)
+                .filter(index -> (long) index * task.getTaskCount() / writerCount
+                        == task.id().index())
+                .boxed()
+                .toList();
+        int offsetsPerRead = (int) Math.ceilDiv(settings.maxStepBytes(), 2 * CHUNK_BYTES);
+        return CheckpointReader.runWithReader(
+                log, scope, pages, namespace.getCheckpointTopic(source.ownerId()), reader -> {
+                    StateCopier copier = new StateCopier(
+                            scope,
+                            reader,
+                            source,
+                            offsetsPerRead,
+                            (number, part) -> commitFile(queryTopic, "copy" + number, PageList.of(part)));
+                    return copier.copyTaskStates(writers);
+                });
+    }
+
+    private CompletableFuture<?> commitSavedPart(
+            QueryState state, Checkpoint.@Nullable StateFile file, List<List<Checkpoint.StateFile>> copiedStates) {
+        var part = new PositionLog.SavedPart(
+                task.id().generation(),
+                task.id().index(),
+                task.getTaskCount(),
+                file,
+                state.replayPoints(),
+                state.readPositions(),
+                copiedStates);
+        return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
     }
 
     private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {

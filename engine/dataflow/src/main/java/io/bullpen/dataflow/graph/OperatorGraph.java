@@ -179,8 +179,10 @@ public final class OperatorGraph implements TaskGraph {
         } catch (MemoryExhaustedException exhaustion) {
             throw exhaustion.withQueryIds(listQueryIds(Collections.max(
                     parts.state().statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));
-        } catch (OutOfMemoryError failure) {
-            throw new OperatorException(listQueryIds(node), failure);
+        } catch (OutOfMemoryError _) {
+            throw new MemoryExhaustedException(
+                    "the worker's heap was exhausted while state was restored; add workers or heap",
+                    listQueryIds(node));
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 public final class MemoryExhaustedException extends RuntimeException {
     private final transient List<Integer> queryIds;
 
-    MemoryExhaustedException(String message, List<Integer> queryIds) {
+    public MemoryExhaustedException(String message, List<Integer> queryIds) {
         super(message);
         this.queryIds = queryIds;
     }

@@ -9,6 +9,8 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,12 +23,16 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds a reader's accepted rows until a step releases them. Rows are never sorted in memory; instead, an ordered
  * sample of their positions tells how far a step may go for a given number of rows.
  */
 public final class RowBuffer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RowBuffer.class);
+
     /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
     private static final int BYTES_PER_WEIGHT = 256;
 
@@ -65,6 +71,11 @@ public final class RowBuffer implements AutoCloseable {
     private RowChunk openChunk;
     private long announcedNanos = Long.MIN_VALUE;
     private long closedBytes;
+
+    /** After a failed write, the size that the buffer must exceed before the next optional attempt; otherwise 0. */
+    private long spillRetryBytes;
+
+    private boolean spillFailureLogged;
     private int weightSinceSample;
 
     /** Creates one of the {@code streamCount} buffers that share the memory of a task. */
@@ -175,18 +186,61 @@ public final class RowBuffer implements AutoCloseable {
         return new Release(step);
     }
 
-    /** Moves all rows to disk, as one sorted run, if they exceed the memory limit. */
+    /** Moves all rows to disk if they exceed the memory limit. They stay in memory if the disk fails. */
     void spillIfFull() {
         // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
         if (hasFullDictionary(openChunk)) {
             closeOpenChunk();
         }
-        if (getBufferedBytes() > maxBufferedBytes) {
-            closeOpenChunk();
-            spilledRuns.add(new SpilledRun(settings.spillDirectory(), closedChunks, chunkCapacity));
-            closedChunks.clear();
-            closedBytes = 0;
+        if (getBufferedBytes() <= maxBufferedBytes) {
+            spillRetryBytes = 0;
+        } else if (getBufferedBytes() > spillRetryBytes) {
+            try {
+                spillRows();
+            } catch (IOException failure) {
+                if (!spillFailureLogged) {
+                    LOGGER.warn("Cannot write buffered rows to {}: {}", settings.spillDirectory(), failure.toString());
+                }
+                spillFailureLogged = true;
+                spillRetryBytes = getBufferedBytes() + maxBufferedBytes / 2;
+            }
         }
+    }
+
+    /** Frees the memory of the rows that {@link #spillIfFull} could not write, or fails. */
+    void requireSpill() {
+        try {
+            if (spillRetryBytes > 0) {
+                spillRows();
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(
+                    "%d bytes of rows that wait for the watermark fit neither the memory nor the disk at %s (%s); add disk space, workers or heap"
+                            .formatted(getBufferedBytes(), settings.spillDirectory(), failure),
+                    failure);
+        }
+    }
+
+    /** Sorting needs memory for each row, so a buffer that has grown during a disk failure becomes several runs. */
+    private void spillRows() throws IOException {
+        closeOpenChunk();
+        while (!closedChunks.isEmpty()) {
+            List<RowChunk> chunks = new ArrayList<>();
+            long runBytes = 0;
+            while (!closedChunks.isEmpty() && runBytes < 2 * maxBufferedBytes) {
+                chunks.add(closedChunks.remove());
+                runBytes += chunks.getLast().getByteCount();
+            }
+            try {
+                spilledRuns.add(new SpilledRun(settings.spillDirectory(), chunks, chunkCapacity));
+            } catch (IOException failure) {
+                closedChunks.addAll(chunks);
+                throw failure;
+            }
+            closedBytes -= runBytes;
+        }
+        spillRetryBytes = 0;
+        spillFailureLogged = false;
     }
 
     public long getBufferedBytes() {

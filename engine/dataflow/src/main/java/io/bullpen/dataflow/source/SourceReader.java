@@ -361,6 +361,9 @@ public final class SourceReader {
         counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
         sink.flush();
         progressListener.run();
+        if (reservation.getFreeBytes() < 0) {
+            buffer.requireSpill();
+        }
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
         long nextFetchMillis = behind
                 ? fetchStartMillis

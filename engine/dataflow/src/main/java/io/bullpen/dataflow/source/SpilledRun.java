@@ -37,7 +37,21 @@ final class SpilledRun implements AutoCloseable {
 
     private record RowReference(Position position, RowChunk chunk, int row) {}
 
-    SpilledRun(Path directory, Collection<RowChunk> chunks, int maxBlockRows) {
+    SpilledRun(Path directory, Collection<RowChunk> chunks, int maxBlockRows) throws IOException {
+        Path path = Files.createTempFile(Files.createDirectories(directory), "rows", ".spill");
+        file = FileChannel.open(
+                path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        try {
+            writeBlocks(sortRows(chunks), maxBlockRows);
+            file.position(0);
+        } catch (IOException | RuntimeException | Error failure) {
+            // An open file would keep the disk full.
+            file.close();
+            throw failure;
+        }
+    }
+
+    private static List<RowReference> sortRows(Collection<RowChunk> chunks) {
         List<RowReference> rows = new ArrayList<>();
         for (RowChunk chunk : chunks) {
             for (int row = 0; row < chunk.getRowCount(); row++) {
@@ -46,15 +60,7 @@ final class SpilledRun implements AutoCloseable {
         }
         rows.removeIf(row -> row.position().timeNanos() < row.chunk().getMinTimeNanos());
         rows.sort(Comparator.comparing(RowReference::position));
-        try {
-            Path path = Files.createTempFile(Files.createDirectories(directory), "rows", ".spill");
-            file = FileChannel.open(
-                    path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
-            writeBlocks(rows, maxBlockRows);
-            file.position(0);
-        } catch (IOException failure) {
-            throw new UncheckedIOException("cannot spill buffered rows to " + directory, failure);
-        }
+        return rows;
     }
 
     boolean hasBlockBelow(Position end) {

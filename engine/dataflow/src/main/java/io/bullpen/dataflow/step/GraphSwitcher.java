@@ -113,13 +113,13 @@ public final class GraphSwitcher {
                         .thenAcceptAsync(this::addState, scope));
             }
         }
+        StateSources sources = new StateSources(task, catalog, start);
         for (QueryEntry entry : listQueriesWithState(catalog, start)) {
             SavedState source = entry.transfer().source();
-            if (source != null && source.checkpoint().position().equals(start)) {
-                // The saved plan in the successor's cohort gives each saved node the ID that it has in the new plan.
-                StandingQuery saved = Objects.requireNonNull(catalog.queries().get(source.queryId()))
-                        .query();
-                List<String> nodeIds = StateReuse.listStateIds(saved.withOperatorsOf(entry.query()));
+            if (source != null
+                    && source.checkpoint().position().equals(start)
+                    && sources.findCopySource(entry).isEmpty()) {
+                List<String> nodeIds = sources.listSavedNodeIds(entry, source);
                 reads.add(store.readOverlappingFiles(source.queryId(), source.checkpoint())
                         .thenAcceptAsync(files -> addQueryState(entry.query().id(), nodeIds, files), scope));
             }
@@ -139,11 +139,19 @@ public final class GraphSwitcher {
 
     /**
      * After a recovery or a merge at {@code start}, a query that is suspended there has its state only in the files that
-     * have been read. So it is saved from an intermediate graph, which runs no step.
+     * have been read. So it is saved from an intermediate graph, which runs no step, or copied from the files if it did not fit.
      */
     private void switchGraph(Catalog catalog, Position start, List<SourcePoint> replayPoints) {
         long timeNanos = start.timeNanos();
-        List<QueryEntry> entries = listQueriesWithState(catalog, start);
+        StateSources sources = new StateSources(task, catalog, start);
+        List<QueryEntry> entries = new ArrayList<>();
+        for (QueryEntry entry : listQueriesWithState(catalog, start)) {
+            sources.findCopySource(entry)
+                    .ifPresentOrElse(
+                            source -> store.addQueryStateCopy(
+                                    entry.query().id(), source, replayPoints, readers.collectReadPositions()),
+                            () -> entries.add(entry));
+        }
         TaskGraph complete =
                 replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
         pendingRestores.forEach(restore -> restore.accept(complete));

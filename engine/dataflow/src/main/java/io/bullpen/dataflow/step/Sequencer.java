@@ -240,9 +240,12 @@ public final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
-    /** A pending merge and a suspension need a checkpoint at once. */
+    /**
+     * A pending merge and a suspension need a checkpoint at once. None is inside a timestamp, because a failed query ends at a whole
+     * one, and keeps its state only if the last checkpoint is there.
+     */
     private boolean isCheckpointDue(Position end) {
-        if (followedEnds != null) {
+        if (followedEnds != null || end.roundUpToTime() > end.timeNanos()) {
             return false;
         }
         if (holdsSuspendedState || (end.equals(stop) && !dataflow.primary())) {

@@ -137,6 +137,17 @@ class SequencerTest {
     }
 
     @Test
+    void takesNoCheckpointInsideATimestamp() {
+        startSequencer();
+        simulator.runFor(10_000);
+
+        reportBacklog(new Position(0, 7));
+        reportBacklog(new Position(10, 7));
+
+        assertThat(steps).extracting(TaskMessage.StepStart::checkpoint).containsExactly(false, true);
+    }
+
+    @Test
     void holdsStepsUntilTheNextCatalogVersion() {
         startSequencer();
         reportLimit(10);

@@ -21,8 +21,16 @@ import java.util.stream.Stream;
 /**
  * A query that has stopped a generation. No step can run with it, so it is suspended at the checkpoint from which the next
  * generation starts.
+ *
+ * @param memoryExhausted true if a task had no room for its state, which the next generation must therefore not restore
  */
-record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, String reason, boolean topicDeleted) {
+record FailedQuery(
+        int dataflowId,
+        Generation.Recovery recovery,
+        String topic,
+        String reason,
+        boolean topicDeleted,
+        boolean memoryExhausted) {
     /** Returns the version whose state the next generation can save. A checkpoint inside a timestamp has no such state. */
     Optional<Integer> findSavedId(Catalog catalog) {
         return listUnfinishedVersions(catalog).stream()
@@ -30,7 +38,10 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
                 .findFirst()
                 .filter(writer -> {
                     long cutNanos = findCutNanos(catalog, writer);
-                    return cutNanos < writer.endNanos()
+                    boolean retriesAsCopy = memoryExhausted
+                            && writer.isSavedAt(cutNanos)
+                            && !writer.transfer().copiedAtEnd();
+                    return (cutNanos < writer.endNanos() || retriesAsCopy)
                             && !recovery.checkpoint().position().isAbove(Position.atTime(cutNanos))
                             && QueryLineage.of(catalog, writer).findCurrent().isPresent();
                 })
@@ -54,6 +65,9 @@ record FailedQuery(int dataflowId, Generation.Recovery recovery, String topic, S
             if (unfinished.contains(entry)) {
                 QueryEntry ended = entry.withEnd(findCutNanos(catalog, entry), entry.isCurrent() ? reason : null)
                         .withStateSavedAtEnd(savesState && entry.equals(first));
+                if (memoryExhausted && ended.transfer().savedAtEnd()) {
+                    ended = ended.withStateCopiedAtEnd();
+                }
                 // A replacement that was still to take effect remains the definition, and applies when the query
                 // resumes.
                 changes.add(entry.equals(first) ? ended : ended.withOutputStart(QueryEntry.NO_OUTPUT));

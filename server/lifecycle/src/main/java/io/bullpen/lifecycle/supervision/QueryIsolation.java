@@ -38,10 +38,22 @@ record QueryIsolation(LogService log, Namespace namespace) {
         return listDeletedTopics(checksTopics ? entries : List.of()).thenCompose(deletedTopics -> {
             SortedMap<String, String> reasonsByTopic = findReasons(entries, failures);
             deletedTopics.forEach(topic -> reasonsByTopic.put(topic, "its topic %s was deleted".formatted(topic)));
+            Set<String> exhaustedTopics = findReasons(
+                            entries,
+                            failures.stream()
+                                    .filter(NodeMessage.GenerationFailure::memoryExhausted)
+                                    .toList())
+                    .keySet();
             List<FailedQuery> queries = new ArrayList<>();
             reasonsByTopic.forEach((topic, reason) -> {
                 LOGGER.warn("Failing the query that writes {}, because {}", topic, reason);
-                queries.add(new FailedQuery(dataflowId, recovery, topic, reason, deletedTopics.contains(topic)));
+                queries.add(new FailedQuery(
+                        dataflowId,
+                        recovery,
+                        topic,
+                        reason,
+                        deletedTopics.contains(topic),
+                        exhaustedTopics.contains(topic)));
             });
             return createStateTopics(catalog, queries)
                     .thenApply(savableIds -> latest -> queries.stream()

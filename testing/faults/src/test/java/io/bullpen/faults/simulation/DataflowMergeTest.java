@@ -114,6 +114,6 @@ class DataflowMergeTest extends CatchUpFixture {
 
     private static PositionLog.SavedPart createPart(int generation, int task, int taskCount) {
         var file = new Checkpoint.StateFile(generation + "." + task, task, new OffsetRange(0, 1), 1);
-        return new PositionLog.SavedPart(generation, task, taskCount, file, List.of(), Map.of());
+        return new PositionLog.SavedPart(generation, task, taskCount, file, List.of(), Map.of(), List.of());
     }
 }

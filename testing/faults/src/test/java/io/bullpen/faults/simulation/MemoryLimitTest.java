@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,26 +108,52 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K8", message = "retention")
     void resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk() throws IOException {
-        Files.delete(directory.resolve("spill"));
-        startCluster("off");
-        for (int round = 0; round < 15; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        runFeed(8000);
-        expireEvents(100);
-        cluster.getProcess("worker").kill();
-        blockSpillDirectory();
-        cluster.startWorker("worker", 1);
-        runFeed(40_000);
+        failTotalsDuringRestore();
 
         Files.delete(directory.resolve("spill"));
+        assertTotalsResumeWithState();
+    }
+
+    @Test
+    void keepsTheSavedStateIfAResumptionHasNoRoomEither() throws IOException {
+        failTotalsDuringRestore();
         execute("ALTER QUERY totals RESUME");
-        runFeed(15_000);
+        runFeed(30_000);
+        assertThat(getProgress("totals").explainState()).contains("neither the memory nor the disk");
 
-        assertOutputIsCurrent("totals");
+        Files.delete(directory.resolve("spill"));
+        cluster.startWorker("second", 2);
+        assertTotalsResumeWithState();
+    }
+
+    @Test
+    void keepsWaitingRowsInMemoryWhileTheDiskFails() {
+        int generation = startClusterWithWaitingRows(3500);
+
+        assertOutputIsCurrent("lengths");
+        assertThat(getGenerationNumber("lengths")).isEqualTo(generation);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void failsNoQueryIfWaitingRowsFitNeitherTheMemoryNorTheDisk() throws IOException {
+        startClusterWithWaitingRows(12_000);
+        runFeed(20_000);
+        assertThat(getProgress("lengths").explainState()).contains("rows that wait for the watermark");
+
+        Files.delete(directory.resolve("spill"));
+        runFeed(40_000);
+        assertOutputIsCurrent("lengths");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K28", message = "failing")
+    void continuesIfWaitingRowsFitNeitherTheMemoryNorTheDisk() {
+        startClusterWithWaitingRows(12_000);
+
+        assertOutputIsCurrent("lengths");
     }
 
     @Test
@@ -170,6 +197,64 @@ class MemoryLimitTest extends ClusterFixture {
         }
         assertThat(rowCount).isGreaterThan(15_000);
         assertOutputEqualsReference();
+    }
+
+    /** Leaves {@code totals} failed, and its first source records expired. */
+    private void failTotalsDuringRestore() throws IOException {
+        Files.delete(directory.resolve("spill"));
+        startCluster("off");
+        execute(
+                "CREATE QUERY small AS SELECT name, COUNT(*) OVER (ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events WHERE name = 'k0'");
+        for (int round = 0; round < 15; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        runFeed(8000);
+        expireEvents(100);
+        cluster.getProcess("worker").kill();
+        blockSpillDirectory();
+        cluster.startWorker("worker", 1);
+        runFeed(40_000);
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertOutputIsCurrent("small");
+    }
+
+    /** A key that has lost its state would repeat its first total. */
+    private void assertTotalsResumeWithState() {
+        execute("ALTER QUERY totals RESUME");
+        appendKeys(500, 4000);
+        runFeed(15_000);
+        assertOutputIsCurrent("totals");
+        simulator.runFor(3000);
+
+        List<String> totals = readResults("totals");
+        assertThat(totals.stream().distinct().count()).isEqualTo(totals.size());
+        assertThat(totals.stream().filter(row -> row.contains("xxx")).count()).isEqualTo(16 * 500);
+        assertThat(totals.stream()
+                        .filter(row -> row.contains("xxx\",\"total\":2"))
+                        .count())
+                .isEqualTo(500);
+        assertThat(totals.stream().filter(row -> row.contains("k0"))).isEqualTo(readResults("small"));
+    }
+
+    /** Appends {@code rowCount} rows of one timestamp to one partition, and returns the generation before them. */
+    private int startClusterWithWaitingRows(int rowCount) {
+        startClusterWithoutQuery("off");
+        execute(
+                "CREATE QUERY lengths AS SELECT COUNT(*) OVER (PARTITION BY CHAR_LENGTH(name) ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events");
+        runFeed(10_000);
+        int generation = getGenerationNumber("lengths");
+        for (int row = 0; row < rowCount; row++) {
+            appendEvent(0, "x".repeat(1000), 0);
+        }
+        runFeed(10_000);
+        return generation;
+    }
+
+    private int getGenerationNumber(String query) {
+        return CatalogLookup.getDataflow(getCatalog(), CatalogLookup.requireQuery(getCatalog(), query))
+                .generation()
+                .number();
     }
 
     private void startClusterWithSixQueries() {

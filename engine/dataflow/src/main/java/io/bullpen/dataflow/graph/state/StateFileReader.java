@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the state of each node in what {@link StateFileWriter} wrote. It reads a snapshot or page only on request. */
 public final class StateFileReader {
-    private static final int MAX_HEADER_BYTES = 1024;
+    static final int MAX_HEADER_BYTES = 1024;
 
     private final PageList file = new PageList();
     private final Map<String, NodeState> previousStates;
@@ -51,6 +51,17 @@ public final class StateFileReader {
 
     /** {@code extent} is null if the page is only in a file that precedes those being read. */
     private record StoredPage(@Nullable Extent extent, IntArrayList removedHashes) {}
+
+    /** {@code length} is 0 if the previous file lists the page. */
+    record DirectoryEntry(int number, int length, IntArrayList removedHashes) {
+        static DirectoryEntry readEntry(ByteReader directory) {
+            int number = directory.readVarintAsInt();
+            int length = directory.readVarintAsInt();
+            int[] removedHashes = new int[directory.readVarintAsInt()];
+            Arrays.setAll(removedHashes, _ -> directory.readInt());
+            return new DirectoryEntry(number, length, IntArrayList.wrap(removedHashes));
+        }
+    }
 
     /** The location of one node's state. It holds references to those parts of the files until they are read. */
     public static final class NodeState {
@@ -209,15 +220,13 @@ public final class StateFileReader {
 
     private void readDirectory(ByteReader directory, NodeState previous, NodeState state) {
         while (directory.getRemaining() > 0) {
-            int number = directory.readVarintAsInt();
-            int length = directory.readVarintAsInt();
-            int[] removedHashes = new int[directory.readVarintAsInt()];
-            Arrays.setAll(removedHashes, _ -> directory.readInt());
-            StoredPage earlier = previous.pagesByNumber.get(number);
+            DirectoryEntry entry = DirectoryEntry.readEntry(directory);
+            StoredPage earlier = previous.pagesByNumber.get(entry.number());
             Extent earlierExtent = earlier == null ? null : earlier.extent();
             state.pagesByNumber.put(
-                    number,
-                    new StoredPage(length > 0 ? skipExtent(length) : earlierExtent, IntArrayList.wrap(removedHashes)));
+                    entry.number(),
+                    new StoredPage(
+                            entry.length() > 0 ? skipExtent(entry.length()) : earlierExtent, entry.removedHashes()));
         }
     }
 
@@ -234,7 +243,7 @@ public final class StateFileReader {
         return new Extent(file, offset - length, length);
     }
 
-    private static void checkVersion(long version) {
+    static void checkVersion(long version) {
         if (version < 1 || version > StateFileWriter.VERSION) {
             throw new QueryException(
                     SqlState.DATA_CORRUPTED,

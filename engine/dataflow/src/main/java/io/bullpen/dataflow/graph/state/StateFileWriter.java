@@ -69,6 +69,17 @@ public final class StateFileWriter {
         return writer.finishSection();
     }
 
+    static void writeSectionHeader(ByteWriter target, int entryCount) {
+        target.writeVarint(VERSION);
+        target.writeVarint(entryCount);
+    }
+
+    static void writeEntryHeader(ByteWriter target, String name, int kind, int contentLength) {
+        target.writeString(name);
+        target.writeByte(kind);
+        target.writeInt(contentLength);
+    }
+
     private void writeNode(String name, StatefulNode node, boolean complete, Predicate<ColdPage> isInPreviousFile) {
         boolean delta = !complete && node.getSchedule().isDeltaPossible();
         ByteSlice state = node.tryWriteState(delta ? StatefulOperator::writeDelta : StatefulOperator::writeSnapshot);
@@ -104,9 +115,7 @@ public final class StateFileWriter {
 
     private void addEntry(String name, int kind, ByteSlice content) {
         ByteWriter header = new ByteWriter();
-        header.writeString(name);
-        header.writeByte(kind);
-        header.writeInt(content.length());
+        writeEntryHeader(header, name, kind, content.length());
         entries.addPage(Page.of(header.toSlice()));
         entries.addPage(store.addPage(content));
         entryCount++;
@@ -114,8 +123,7 @@ public final class StateFileWriter {
 
     private PageList finishSection() {
         ByteWriter header = new ByteWriter();
-        header.writeVarint(VERSION);
-        header.writeVarint(entryCount);
+        writeSectionHeader(header, entryCount);
         PageList section = PageList.of(header.toSlice());
         section.addPages(entries);
         return section;

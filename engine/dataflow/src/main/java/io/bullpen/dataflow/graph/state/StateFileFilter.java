@@ -1,0 +1,88 @@
+package io.bullpen.dataflow.graph.state;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
+import java.util.Map;
+
+/** Selects and renames the nodes of one state file as its parts arrive. It buffers at most one header and one directory. */
+public final class StateFileFilter {
+    private final Map<String, String> newNamesByName;
+    private final PageList input = new PageList();
+    private long offset;
+    private int remainingEntryCount;
+
+    /** The unread bytes of the current entry's content and pages. */
+    private long remainingBytes;
+
+    private boolean entrySelected;
+
+    /** Omits the nodes that are not in {@code newNamesByName}. */
+    public StateFileFilter(Map<String, String> newNamesByName) {
+        this.newNamesByName = newNamesByName;
+    }
+
+    /** Takes ownership of the next {@code part} of the file. */
+    public void addPart(ByteSlice part) {
+        input.addPage(Page.of(part));
+    }
+
+    /** Returns the next bytes of the result. They are not empty if {@code inputComplete}. */
+    public ByteSlice takeOutput(boolean inputComplete) {
+        ByteWriter output = new ByteWriter();
+        do {
+            int byteCount = (int) Math.min(remainingBytes, input.getLength() - offset);
+            if (entrySelected) {
+                ByteSlice bytes = input.readBytes(offset, byteCount);
+                output.writeBytes(bytes.array(), bytes.offset(), bytes.length());
+            }
+            offset += byteCount;
+            remainingBytes -= byteCount;
+        } while (input.getLength() - offset >= (inputComplete ? 1 : StateFileReader.MAX_HEADER_BYTES)
+                && tryReadHeader(output));
+        input.releaseBefore(offset);
+        if (inputComplete) {
+            // A stored file needs at least one record.
+            StateFileWriter.writeSectionHeader(output, 0);
+        }
+        return output.toSlice();
+    }
+
+    /** Returns false if the header precedes a directory that has not arrived completely. */
+    private boolean tryReadHeader(ByteWriter output) {
+        ByteSlice bytes = input.readBytes(offset, StateFileReader.MAX_HEADER_BYTES);
+        ByteReader header = new ByteReader(bytes);
+        if (remainingEntryCount == 0) {
+            StateFileReader.checkVersion(header.readVarint());
+            remainingEntryCount = header.readVarintAsInt();
+            offset += bytes.length() - header.getRemaining();
+            return true;
+        }
+        String newName = newNamesByName.get(header.readString());
+        int kind = header.readByte();
+        int length = header.readInt();
+        long contentOffset = offset + bytes.length() - header.getRemaining();
+        long pageBytes = 0;
+        if (kind == StateFileWriter.DIRECTORY) {
+            if (contentOffset + length > input.getLength()) {
+                return false;
+            }
+            for (ByteReader directory = new ByteReader(input.readBytes(contentOffset, length));
+                    directory.getRemaining() > 0; ) {
+                pageBytes += StateFileReader.DirectoryEntry.readEntry(directory).length();
+            }
+        }
+        offset = contentOffset;
+        remainingBytes = length + pageBytes;
+        remainingEntryCount--;
+        entrySelected = newName != null;
+        if (newName != null) {
+            // The number of selected entries is not known in advance, so each is a section.
+            StateFileWriter.writeSectionHeader(output, 1);
+            StateFileWriter.writeEntryHeader(output, newName, kind, length);
+        }
+        return true;
+    }
+}
