@@ -1,7 +1,7 @@
 # F54: Plain Avro records on an avro-confluent topic stall the table
 
 - State: partly fixed
-- Test: `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog`
+- Test: `SchemaEvolutionTest.rejectsALargeBurstOfUnframedRecordsWithinSeconds`; expected failure `sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing`
 - Found by: the independent test of connectors
 
 5,000 records without a prefix began with the byte 0, so each named another schema ID. 304 were rejected in 30 s, while the table stalled. A reader reported 16 IDs, and each
@@ -17,7 +17,12 @@ Cost: one stored component, and one field in the status of a partition. Each ID 
 can answer still falls behind.
 
 The script still failed in both runs, with 4,448 and 3,315 records rejected after 30 s, at load averages above 20 on 8 cores. Its registry then answered `curl` 370 times a second,
-so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess. Left to try: list the registry's IDs in one request, where it supports that.
-`sendsFewerRequestsThanThereAreUnframedRecords` is the expected failure.
+so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess.
 
 On an idle machine with 32 cores, the unchanged script passed: all 5,000 records were rejected within its 30 s.
+
+From 64 unknown IDs on, the coordinator now lists the registry's schemas instead, twice and a second apart. That decides the reported IDs, and every ID more than a million above the listed ones up to the partition's end. So a burst
+costs one delay of a second: the test rejects 40,000 records within 5 s, and failed before. Access rules can filter a listing, so it is used only if it has every schema that the table has stored,
+and if the 16 lowest other IDs do not exist (`rejectsNoRecordWhoseSchemaAListingOmits`). The listing was tested against mocks, not against a real registry.
+
+A registry without a listing, such as the script's, is as slow as before. Its answer about one ID says nothing about another, so each skipped request could reject a valid record.

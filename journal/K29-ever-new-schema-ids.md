@@ -5,4 +5,4 @@
 - Found by: reading the code
 
 This is [F54](F54-unframed-records-stall-table.md). The test sends 500 such records a second, and checks that the catalog stays small and that a replay rejects the same records after one
-of their IDs has been registered. The registry's request rate still limits the table.
+of their IDs has been registered. The registry's request rate limits the table only if it cannot list its schemas.

@@ -19,15 +19,22 @@ import java.util.regex.Pattern;
 public final class SimulatedRegistry implements RegistryTransport {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final Pattern ID_PATH = Pattern.compile("/schemas/ids/(\\d+)(\\?.*)?");
+    private static final Pattern LIST_PATH = Pattern.compile("/schemas\\?.*offset=(\\d+)");
     private static final Pattern SUBJECT_PATH = Pattern.compile("/subjects/([^/?]+)(?:/versions(?:/(\\w+))?)?(\\?.*)?");
 
     private final List<ObjectNode> versions = new ArrayList<>();
     private boolean reachable = true;
     private IntPredicate hidesId = _ -> false;
+    private IntPredicate listsId = _ -> true;
 
     /** Answers as a lagging replica does to each request for an ID for which {@code predicate} is then true. */
     public synchronized void hideIds(IntPredicate predicate) {
         hidesId = predicate;
+    }
+
+    /** Limits the list of schemas to the IDs for which {@code predicate} is true, as access rules can. */
+    public synchronized void filterListing(IntPredicate predicate) {
+        listsId = predicate;
     }
 
     public synchronized void setReachable(boolean reachable) {
@@ -59,6 +66,16 @@ public final class SimulatedRegistry implements RegistryTransport {
             boolean hidden = hidesId.test(Integer.parseInt(byId.group(1)));
             return findVersion(
                     40403, version -> !hidden && version.path("id").asText().equals(byId.group(1)));
+        }
+        Matcher listing = LIST_PATH.matcher(request.path());
+        if (listing.matches()) {
+            // A registry can have a lower page limit than the request.
+            return new Response(200, versions.stream()
+                    .filter(version -> listsId.test(version.path("id").asInt()))
+                    .skip(Integer.parseInt(listing.group(1)))
+                    .limit(2)
+                    .toList()
+                    .toString());
         }
         Matcher bySubject = SUBJECT_PATH.matcher(request.path());
         if (!bySubject.matches()) {

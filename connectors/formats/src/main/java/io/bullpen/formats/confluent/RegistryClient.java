@@ -1,5 +1,8 @@
 package io.bullpen.formats.confluent;
 
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.SortedSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
@@ -35,6 +38,7 @@ public final class RegistryClient {
     private static final int SCHEMA_NOT_FOUND = 40403;
     private static final int MAX_REFERENCE_DEPTH = 64;
     private static final int MAX_CONCURRENT_LOOKUPS = 16;
+    private static final int MIN_LISTING_ID_COUNT = 64;
 
     private final RegistryTransport transport;
     private final List<String> urls;
@@ -42,6 +46,7 @@ public final class RegistryClient {
     private final ConfluentFormat format;
     private final Map<Integer, CompletableFuture<Optional<SchemaHistory.WriterSchema>>> lookups = new HashMap<>();
     private final Deque<CompletableFuture<?>> latestLookups = new ArrayDeque<>();
+    private @Nullable CompletableFuture<SortedSet<Integer>> listing;
 
     /** Handles schemas of {@code format}, which must use a registry. */
     public RegistryClient(RegistryTransport transport, StreamTable table, DataFormat format) {
@@ -63,13 +68,48 @@ public final class RegistryClient {
      * records must already exist, because a producer registers a schema before it uses it.
      */
     public CompletableFuture<SchemaHistory> resolveSchemas(Collection<Integer> ids, int partition, long endOffset) {
+        return collectLookups(ids, _ -> true, partition, endOffset);
+    }
+
+    /**
+     * Is {@link #resolveSchemas(Collection, int, long)}, but decides many {@code ids} by the registry's list of schemas, which also
+     * decides every ID far above the listed ones. A list that omits a schema of {@code stored}, or one of the lowest other {@code ids}
+     * that exists, is not used.
+     */
+    public CompletableFuture<SchemaHistory> resolveSchemas(SchemaHistory stored, Collection<Integer> ids, int partition, long endOffset) {
+        if (ids.size() < MIN_LISTING_ID_COUNT) {
+            return resolveSchemas(ids, partition, endOffset);
+        }
+        if (listing == null) {
+            listing = new SchemaListing(path -> sendRequest(0, path, null).thenApply(response -> response.status() == 200 ? parseBody(response) : MAPPER.missingNode())).listIds();
+        }
+        return listing.thenCompose(listed -> {
+            if (listed.isEmpty() || !listed.containsAll(stored.schemas().keySet())) {
+                return resolveSchemas(ids, partition, endOffset);
+            }
+            List<Integer> probedIds = ids.stream().filter(id -> !listed.contains(id)).sorted().limit(MAX_CONCURRENT_LOOKUPS).toList();
+            var range = new SchemaHistory.CheckedRange(partition, 0, endOffset, List.of(), SchemaListing.computeIdLimit(listed));
+            return collectLookups(ids, id -> listed.contains(id) || probedIds.contains(id), partition, endOffset)
+                    .thenCompose(found -> listed.containsAll(found.schemas().keySet())
+                            ? CompletableFuture.completedFuture(SchemaHistory.ofLookups(found.schemas(), found.missingSchemas(), List.of(range)))
+                            : resolveSchemas(ids, partition, endOffset));
+        });
+    }
+
+    /** Counts the {@code ids} that are not {@code requested} as missing. */
+    private synchronized CompletableFuture<SchemaHistory> collectLookups(Collection<Integer> ids, Predicate<Integer> requested, int partition, long endOffset) {
         return Futures.collectAll(ids.stream()
-                        .map(id -> lookups.computeIfAbsent(id, this::enqueueLookup)
-                                .thenApply(schema -> schema.map(found -> SchemaHistory.ofSchema(id, found))
-                                        .orElseGet(() -> SchemaHistory.ofMissingSchema(
-                                                new SchemaHistory.MissingSchema(id, partition, endOffset)))))
+                        .filter(requested)
+                        .map(id -> lookups.computeIfAbsent(id, this::enqueueLookup).thenApply(schema -> schema.map(found -> Map.entry(id, found))))
                         .toList())
-                .thenApply(histories -> histories.stream().reduce(SchemaHistory.EMPTY, SchemaHistory::plus));
+                .thenApply(answers -> {
+                    SortedMap<Integer, SchemaHistory.WriterSchema> schemas = new TreeMap<>();
+                    answers.forEach(answer -> answer.ifPresent(entry -> schemas.put(entry.getKey(), entry.getValue())));
+                    return SchemaHistory.ofLookups(
+                            schemas,
+                            ids.stream().filter(id -> !schemas.containsKey(id)).map(id -> new SchemaHistory.MissingSchema(id, partition, endOffset)).toList(),
+                            List.of());
+                });
     }
 
     /** Returns the ID of the newest schema of the values of {@code topic}. */

@@ -66,12 +66,21 @@ public record SchemaHistory(
             @Stored("partition") int partition,
             @Stored("endOffset") long endOffset) {}
 
-    /** The registry had no schema for a record of {@code partition} in {@code [startOffset, endOffset)}, except those of {@code knownIds}. */
+    /** The registry had no schema for a record of {@code partition} in {@code [startOffset, endOffset)} whose ID is at least {@code minId}, except those of {@code knownIds}. */
     public record CheckedRange(
             @Stored("partition") int partition,
             @Stored("startOffset") long startOffset,
             @Stored("endOffset") long endOffset,
-            @Stored("knownIds") List<Integer> knownIds) {}
+            @Stored("knownIds") List<Integer> knownIds,
+            @Stored(value = "minId", defaultJson = "0") int minId) {
+        boolean lacksId(int id) {
+            return id >= minId && !knownIds.contains(id);
+        }
+
+        CheckedRange withKnownIds(List<Integer> ids) {
+            return new CheckedRange(partition, startOffset, endOffset, ids.stream().filter(id -> id >= minId).toList(), minId);
+        }
+    }
 
     /** The columns from {@code firstIndex} on reject no record below {@code endOffsets}, which are by partition. */
     public record ColumnAddition(
@@ -89,6 +98,10 @@ public record SchemaHistory(
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
         return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of());
+    }
+
+    public static SchemaHistory ofLookups(SortedMap<Integer, WriterSchema> schemas, List<MissingSchema> missing, List<CheckedRange> ranges) {
+        return new SchemaHistory(schemas, missing, List.of(), List.of(), List.of(), ranges);
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
@@ -137,8 +150,7 @@ public record SchemaHistory(
             if (range.partition() == partition
                     && range.startOffset() <= offset
                     && offset < range.endOffset()
-                    && id >= 0
-                    && !range.knownIds().contains(id)) {
+                    && range.lacksId(id)) {
                 return true;
             }
         }
@@ -152,7 +164,7 @@ public record SchemaHistory(
                 .filter(missing -> schemas.containsKey(missing.id()))
                 .forEach(missing -> ends.merge(missing.partition(), missing.endOffset(), Math::max));
         checkedRanges.stream()
-                .filter(range -> range.knownIds().size() < schemas.size())
+                .filter(range -> schemas.keySet().stream().anyMatch(range::lacksId))
                 .forEach(range -> ends.merge(range.partition(), range.endOffset(), Math::max));
         return ends;
     }
@@ -171,6 +183,7 @@ public record SchemaHistory(
         // Readers accept the records of a schema from the moment that it is stored, whatever a registry answers later.
         List<MissingSchema> unknown = lookups.missingSchemas.stream()
                 .filter(missing -> !schemas.containsKey(missing.id()))
+                .filter(missing -> lookups.checkedRanges.stream().noneMatch(range -> range.lacksId(missing.id())))
                 .toList();
         for (MissingSchema missing : unknown) {
             if (listedIds.size() < MAX_MISSING_COUNT || listedIds.contains(missing.id())) {
@@ -178,15 +191,16 @@ public record SchemaHistory(
                 listed.add(missing);
             }
         }
-        if (listed.size() == unknown.size()) {
-            return new SchemaHistory(lookups.schemas, listed, List.of(), List.of(), List.of(), List.of());
-        }
         List<Integer> knownIds = Stream.concat(schemas.keySet().stream(), lookups.schemas.keySet().stream())
                 .distinct()
                 .sorted()
                 .toList();
-        var range = new CheckedRange(partition, startOffset, endOffset, knownIds);
-        return new SchemaHistory(lookups.schemas, listed, List.of(), List.of(), List.of(), List.of(range));
+        List<CheckedRange> ranges = new ArrayList<>();
+        lookups.checkedRanges.forEach(range -> ranges.add(range.withKnownIds(knownIds)));
+        if (listed.size() < unknown.size()) {
+            ranges.add(new CheckedRange(partition, startOffset, endOffset, knownIds, 0));
+        }
+        return ofLookups(lookups.schemas, listed, ranges);
     }
 
     /** Adds {@code added} to {@code ranges}, and merges it with those that it touches and that have the same IDs. */
@@ -195,6 +209,7 @@ public record SchemaHistory(
         long endOffset = added.endOffset();
         for (CheckedRange range : List.copyOf(ranges)) {
             if (range.partition() == added.partition()
+                    && range.minId() == added.minId()
                     && range.knownIds().equals(added.knownIds())
                     && range.startOffset() <= added.endOffset()
                     && added.startOffset() <= range.endOffset()) {
@@ -203,7 +218,7 @@ public record SchemaHistory(
                 ranges.remove(range);
             }
         }
-        ranges.add(new CheckedRange(added.partition(), startOffset, endOffset, added.knownIds()));
+        ranges.add(new CheckedRange(added.partition(), startOffset, endOffset, added.knownIds(), added.minId()));
     }
 
     public boolean isDecided(int id, int partition, long offset) {

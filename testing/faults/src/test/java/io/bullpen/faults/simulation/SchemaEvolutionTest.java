@@ -96,7 +96,42 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
+    void rejectsALargeBurstOfUnframedRecordsWithinSeconds() {
+        int secondId = registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD));
+        for (int index = 0; index < 40_000; index++) {
+            appendRecord(0, 0x0e000000 + index, 5L);
+        }
+        appendRecord(0, secondId, 5L);
+        runFeed(5000, firstId, null);
+
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(40_000);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void rejectsNoRecordWhoseSchemaAListingOmits(int listedId) {
+        int secondId = registry.registerSchema("other", SCHEMA.formatted(QUANTITY_FIELD));
+        registry.filterListing(id -> id == listedId);
+        for (int index = 0; index < 200; index++) {
+            appendRecord(0, 1000 + index, 5L);
+        }
+        appendRecord(0, secondId, 5L);
+        runFeed(5000, firstId, null);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(200);
+    }
+
+    @Test
     @ExpectedFailure(bug = "F54", message = "registry requests")
+    void sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing() {
+        registry.filterListing(_ -> false);
+        sendsFewerRequestsThanThereAreUnframedRecords();
+    }
+
+    @Test
     void sendsFewerRequestsThanThereAreUnframedRecords() {
         List<Integer> requestedIds = new ArrayList<>();
         registry.hideIds(requestedIds::add);
