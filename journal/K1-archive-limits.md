@@ -16,5 +16,13 @@ An overloaded cluster no longer copies its backlog, which was the suspected caus
 
 The cost: the leader describes, lists and searches each source every 1 to 10 s. With `retention.bytes`, it also fetches 16 KiB, or one batch, of each partition every second.
 
-Two limits remain. A stall has no upper bound, so no finite archive holds every one, and without the limit of 8 GiB a silent partition would fill the brokers' disks and stop all producers.
-And nothing is copied without a coordinator, which the expected failure shows. Workers could copy too, but that was not attempted.
+While no coordinator renews its lease, the worker of task 0 now runs the same copier (`FallbackArchiver`). That task knows the last checkpoint, and the archive's transactional ID already
+fences overlapping writers. It makes no early copies, because one worker cannot tell a stall from progress. The cost is one listing of the lease topic every 3 s by that worker.
+`sharesOneArchiveAcrossRepeatedOutagesOfTheCoordinator` also failed before.
+
+Two limits cannot be removed:
+
+- A stall has no upper bound, so no finite archive holds every one. Without the limit of 8 GiB, a silent partition would fill the brokers' disks and stop all producers.
+- Kafka deletes without regard to readers. A record that arrives and expires while no node runs, or none reaches Kafka, was never visible to Bullpen. `keepsTheRecordsThatExpireWhileNoNodeRuns` is the expected failure.
+
+One could be: if all coordinators and the worker of task 0 are down, other workers do not take over. They know only the checkpoint from which their generation started, which can be days old, and would need an election.

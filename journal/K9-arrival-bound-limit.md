@@ -1,9 +1,23 @@
 # K9: A producer just beyond the skew makes retained records unreadable
 
-- State: open
-- Test: `FastClockTest.keepsRetainedRecordsReplayableBeyondTheLimitOfBounds`
+- State: partly fixed
+- Test: `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds`
 - Found by: reading the code
 
-A partition keeps 512 arrival bounds, and the records before the oldest count as removed for new queries, `verify` and `audit`. Running queries are not affected.
+A partition keeps 512 arrival bounds, and the records before the oldest count as removed for new queries, `verify` and `audit`. Running queries are not affected. A clock that was 61.5 s fast
+used them up in 14 minutes, because a bound could only be extended to the current time.
 
-No fix was attempted. Without the limit, such a producer would grow the catalog, which every node holds in memory, for the whole retention. The bounds would need a topic of their own.
+Any limit between the highest admitted and the lowest rejected time gives the same outcomes. The reader now reports both for the last two bounds, and the coordinator merges them. One bound then
+lasts until punctual records reach the time of its first rejection, which is at least the skew. The test's 532 records leave under 20 bounds, so by calculation 512 last over 8 hours.
+A `'start'` time that needs removed bounds is refused, where it used to skip rows silently (`refusesAStartWhoseArrivalBoundsWereRemoved`). Both tests failed before.
+
+They replace `limitsTheBoundsAndTheHistoryOfAProducerJustBeyondTheSkew`, which had the same feed and asserted the loss of history. The detail of a rejection no longer names the bound's time, which a merge changes.
+
+The limit remains. The outcomes depend on times of arrival that the log lacks, so no bounded catalog can hold every sequence of them. These were considered and not built:
+
+| Option | Objection |
+| --- | --- |
+| No limit | A week of this fault in 64 partitions is 645,000 bounds in every node's memory, and more with a smaller skew. |
+| Admit such records at the limit | Punctual records become late for the running queries. |
+| A limit relative to the watermark | A scan that starts without the exact watermark would reject punctual records. |
+| A topic for the bounds | It would work. Readers, scans, previews and the reference would all have to load it. |

@@ -16,12 +16,13 @@ import java.util.stream.Stream;
 public record ArrivalBounds(List<ArrivalBound> bounds) {
     public static final int MAX_COUNT = 512;
 
-    /** Returns the bounds of all partitions. One of {@code added} replaces a bound with the same first offset. */
+    /** Returns the bounds of all partitions. One of {@code added} replaces the bounds that start within its offsets. */
     static List<ArrivalBound> mergeBounds(List<ArrivalBound> existing, List<ArrivalBound> added) {
         Map<Integer, NavigableMap<Long, ArrivalBound>> byPartition = new TreeMap<>();
         Stream.concat(existing.stream(), added.stream()).forEachOrdered(bound -> {
             NavigableMap<Long, ArrivalBound> byOffset =
                     byPartition.computeIfAbsent(bound.partition(), _ -> new TreeMap<>());
+            byOffset.tailMap(bound.offsets().start()).keySet().removeIf(bound.offsets()::contains);
             byOffset.put(bound.offsets().start(), bound);
             if (byOffset.size() > MAX_COUNT) {
                 byOffset.pollFirstEntry();

@@ -39,7 +39,7 @@ public sealed interface CatalogChange
     record AdvanceWatermarks(
             @Stored("table") String table, @Stored("points") List<SourcePoint> points) implements CatalogChange {}
 
-    /** Adds to {@link StreamEntry#arrivalBounds}, or replaces the bounds with the same first offsets. */
+    /** Adds to {@link StreamEntry#arrivalBounds}, and replaces the bounds that start within the added ones. */
     @Stored("AddArrivalBounds")
     record AddArrivalBounds(
             @Stored("table") String table, @Stored("bounds") List<ArrivalBound> bounds) implements CatalogChange {}

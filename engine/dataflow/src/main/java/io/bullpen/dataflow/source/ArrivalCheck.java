@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * only selects the records that need a bound, so a punctual record costs two comparisons and waits for nothing.
  */
 final class ArrivalCheck {
+    private static final String REJECTION_DETAIL =
+            "the time was more than 'max-future-skew' in the future when the record already existed; check the producer's clock";
+
     private final String table;
     private final int partition;
     private final long maxSkewNanos;
@@ -36,6 +39,9 @@ final class ArrivalCheck {
     private long observedOffset = Long.MAX_VALUE;
     private long maxAdmittedNanos = Long.MIN_VALUE;
     private long minRejectedNanos = Long.MAX_VALUE;
+
+    /** Of the records from the preceding bound up to {@link #observedOffset}. */
+    private BoundRequest.Outcomes earlierOutcomes = BoundRequest.Outcomes.EMPTY;
 
     ArrivalCheck(StreamTable table, int partition) {
         this.table = table.name();
@@ -62,7 +68,7 @@ final class ArrivalCheck {
         if (timeNanos > findLimitNanos(record.getOffset())) {
             if (bound != null) {
                 minRejectedNanos = Math.min(minRejectedNanos, timeNanos);
-                return classifier.rejectRecord(RecordClassifier.Kind.FUTURE_TIMESTAMP, describeRejection(bound));
+                return classifier.rejectRecord(RecordClassifier.Kind.FUTURE_TIMESTAMP, REJECTION_DETAIL);
             }
             if (!record.hasLogAppendTime() && !isDecided(record.getOffset(), watermarkNanos)) {
                 return RecordClassifier.Kind.UNDECIDED;
@@ -97,7 +103,11 @@ final class ArrivalCheck {
     }
 
     BoundRequest createRequest(long nowNanos) {
-        return new BoundRequest(nowNanos, observedOffset, maxAdmittedNanos, minRejectedNanos);
+        return new BoundRequest(nowNanos, getOutcomes(), earlierOutcomes.combineWith(getOutcomes()));
+    }
+
+    private BoundRequest.Outcomes getOutcomes() {
+        return new BoundRequest.Outcomes(observedOffset, maxAdmittedNanos, minRejectedNanos);
     }
 
     private void selectRange(long offset) {
@@ -112,6 +122,8 @@ final class ArrivalCheck {
         rangeEndOffset = bound.offsets().end();
         limitNanos = addSkew(bound.timeNanos());
         if (bound.offsets().start() > observedOffset) {
+            boolean merged = bounds.findBoundFrom(observedOffset).orElseThrow().offsets().start() < observedOffset;
+            earlierOutcomes = merged ? earlierOutcomes.combineWith(getOutcomes()) : getOutcomes();
             observedOffset = bound.offsets().start();
             maxAdmittedNanos = Long.MIN_VALUE;
             minRejectedNanos = Long.MAX_VALUE;
@@ -120,10 +132,5 @@ final class ArrivalCheck {
 
     private long addSkew(long timeNanos) {
         return addSaturated(timeNanos, maxSkewNanos);
-    }
-
-    private static String describeRejection(ArrivalBound bound) {
-        return "the time is more than 'max-future-skew' after " + Instant.EPOCH.plusNanos(bound.timeNanos())
-                + ", when the record already existed; check the producer's clock";
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.control;
 
+import java.util.OptionalLong;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -43,6 +44,16 @@ public interface ClusterControl {
 
     /** Returns what the workers last reported. */
     ClusterStatus getStatus();
+
+    /** Returns the time of the workers' median clock, unless no worker has answered recently. */
+    default OptionalLong findWorkerClockNanos() {
+        return OptionalLong.empty();
+    }
+
+    /** Returns the later of {@code nowNanos} and {@link #findWorkerClockNanos}, so that one slow clock has no effect. */
+    default long raiseToWorkerClock(long nowNanos) {
+        return Math.max(nowNanos, findWorkerClockNanos().orElse(nowNanos));
+    }
 
     StatisticsStore getStatistics();
 

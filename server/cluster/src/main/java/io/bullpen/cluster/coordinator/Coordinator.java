@@ -1,5 +1,7 @@
 package io.bullpen.cluster.coordinator;
 
+import io.bullpen.cluster.source.FutureRecordMonitor;
+import java.util.OptionalLong;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -147,6 +149,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public OptionalLong findWorkerClockNanos() {
+        Leader current = leader;
+        return current == null ? OptionalLong.empty() : current.getClocks().findMedianNanos();
+    }
+
+    @Override
     public StatisticsStore getStatistics() {
         return statistics;
     }
@@ -288,6 +296,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
+        new FutureRecordMonitor(this, environment.log(), newTerm).start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         supervisor.startDuties(this, latency, newTerm);

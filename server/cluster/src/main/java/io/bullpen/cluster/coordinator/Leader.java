@@ -40,6 +40,7 @@ final class Leader {
     private final Membership membership;
     private final GenerationManager generations;
     private final SampleCollector samples;
+    private final WorkerClocks clocks;
     private final UpdateQueue updates;
     private final QueryMeter meter = new QueryMeter();
     private final Map<Long, CompletableFuture<Catalog>> pendingResults = new TreeMap<>();
@@ -64,6 +65,7 @@ final class Leader {
         this.environment = environment;
         firstHeartbeatDeadlineMillis = term.getElapsedMillis() + firstHeartbeatTimeoutMillis;
         this.term = term;
+        clocks = new WorkerClocks(term);
         this.writer = writer;
         membership = new Membership(term);
         samples = new SampleCollector(writer::getCatalog, statistics, term);
@@ -119,6 +121,10 @@ final class Leader {
         return !membership.isEmpty();
     }
 
+    WorkerClocks getClocks() {
+        return clocks;
+    }
+
     SampleCollector getSamples() {
         return samples;
     }
@@ -134,6 +140,7 @@ final class Leader {
                             environment.sendMessage(heartbeat.worker().address(), refusal));
         } else if (message instanceof NodeMessage.ProbeReply reply) {
             membership.onProbeReply(reply.worker());
+            clocks.onReply(reply);
         } else if (message instanceof NodeMessage.HoldReply reply) {
             updates.onHoldReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {

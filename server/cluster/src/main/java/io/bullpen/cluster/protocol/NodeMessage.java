@@ -70,8 +70,8 @@ public sealed interface NodeMessage {
     /** Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show. */
     record Probe() implements NodeMessage {}
 
-    /** Answers a {@link Probe}. */
-    record ProbeReply(WorkerIdentity worker) implements NodeMessage {}
+    /** Answers a {@link Probe}, with the time of the worker's clock. */
+    record ProbeReply(WorkerIdentity worker, long epochMillis) implements NodeMessage {}
 
     /** Ends {@code worker}, because the running process at {@code ownerAddress} has its ID. */
     record DuplicateId(WorkerIdentity worker, String ownerAddress) implements NodeMessage {}

@@ -63,34 +63,39 @@ public final class ArrivalRecorder {
         ClusterControl.Hold hold = new ClusterControl.Hold.Readers(table.name(), replies::add);
         return log.listOffsets(table.topic())
                 .thenCompose(offsets -> control.updateCatalog(hold, (catalog, _) -> {
-                    Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition = replies.stream()
-                            .filter(reply -> reply.catalogVersion() == catalog.version())
-                            .flatMap(reply -> reply.partitions().stream())
-                            .filter(reader -> reader.table().equals(table.name()))
+                    Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition = listHeldReaders(replies, catalog, table.name()).stream()
                             .sorted(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
                             .collect(Collectors.groupingBy(TaskStatus.PartitionStatus::partition));
                     List<ArrivalBound> bounds = IntStream.range(0, offsets.size())
-                            .mapToObj(partition -> chooseBound(
+                            .mapToObj(partition -> chooseBounds(
                                     catalog,
                                     table,
                                     readersByPartition.getOrDefault(partition, List.of()),
                                     offsets.get(partition).end()))
-                            .flatMap(Optional::stream)
+                            .flatMap(List::stream)
                             .toList();
                     return CompletableFuture.completedFuture(
                             List.of(new CatalogChange.AddArrivalBounds(table.name(), bounds)));
                 }));
     }
 
+    static List<TaskStatus.PartitionStatus> listHeldReaders(List<NodeMessage.HoldReply> replies, Catalog catalog, String table) {
+        return replies.stream()
+                .filter(reply -> reply.catalogVersion() == catalog.version())
+                .flatMap(reply -> reply.partitions().stream())
+                .filter(reader -> reader.table().equals(table))
+                .toList();
+    }
+
     /** Answers the first that waits among the {@code readers} of one partition, which are in offset order. */
-    private Optional<ArrivalBound> chooseBound(
+    private List<ArrivalBound> chooseBounds(
             Catalog catalog, StreamTable table, List<TaskStatus.PartitionStatus> readers, long endOffset) {
         TaskStatus.PartitionStatus waiting = readers.stream()
                 .filter(reader -> reader.nextOffset() < endOffset && isWaiting(catalog, reader))
                 .findFirst()
                 .orElse(null);
         if (waiting == null) {
-            return Optional.empty();
+            return List.of();
         }
         int partition = waiting.partition();
         BoundRequest request = Objects.requireNonNull(waiting.boundRequest());
@@ -100,18 +105,34 @@ public final class ArrivalRecorder {
         OffsetRange consumed =
                 new OffsetRange(waiting.nextOffset(), readers.getLast().nextOffset());
         boolean consumedElsewhere = consumed.contains(waiting.nextOffset());
-        if (!consumedElsewhere
-                && canExtendLast(recorded, request, nowNanos + Objects.requireNonNull(table.maxFutureSkewNanos()))) {
+        long skewNanos = Objects.requireNonNull(table.maxFutureSkewNanos());
+        if (!consumedElsewhere && canExtendLast(recorded, request, nowNanos + skewNanos)) {
             long startOffset = recorded.bounds().getLast().offsets().start();
-            return Optional.of(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
+            return List.of(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
         }
-        if (!recorded.canAddBound(findReplayOffset(catalog, table.name(), partition))) {
+        ArrivalBound added = consumedElsewhere
+                ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
+                : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
+        return tryMergeLastTwo(recorded.bounds(), request.sincePreviousBound(), nowNanos, skewNanos)
+                .map(merged -> List.of(merged, added))
+                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition)) ? List.of(added) : List.of());
+    }
+
+    /**
+     * Returns one bound that gives every record of the last two the same outcome. It keeps a time before the first rejection, so a
+     * producer just beyond the skew needs a further bound only when punctual records have reached its time.
+     */
+    private static Optional<ArrivalBound> tryMergeLastTwo(
+            List<ArrivalBound> bounds, BoundRequest.Outcomes outcomes, long nowNanos, long skewNanos) {
+        if (bounds.size() < 2) {
             return Optional.empty();
         }
-        return Optional.of(
-                consumedElsewhere
-                        ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
-                        : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos));
+        ArrivalBound last = bounds.getLast();
+        var offsets = new OffsetRange(bounds.get(bounds.size() - 2).offsets().start(), last.offsets().end());
+        long timeNanos = Math.min(nowNanos, outcomes.minRejectedNanos() - skewNanos - 1);
+        return outcomes.agreesWith(offsets.start(), timeNanos + skewNanos)
+                ? Optional.of(new ArrivalBound(last.partition(), offsets, timeNanos))
+                : Optional.empty();
     }
 
     /**
@@ -120,10 +141,7 @@ public final class ArrivalRecorder {
      */
     private static boolean canExtendLast(ArrivalBounds recorded, BoundRequest request, long limitNanos) {
         return !recorded.bounds().isEmpty()
-                && request.observedOffset()
-                        <= recorded.bounds().getLast().offsets().start()
-                && request.maxAdmittedNanos() <= limitNanos
-                && limitNanos < request.minRejectedNanos();
+                && request.sinceLastBound().agreesWith(recorded.bounds().getLast().offsets().start(), limitNanos);
     }
 
     /** Returns the lowest offset of {@code partition} that a recovery would read. */

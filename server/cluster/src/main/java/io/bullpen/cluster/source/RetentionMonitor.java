@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import java.util.Optional;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -34,6 +35,11 @@ final class RetentionMonitor implements AutoCloseable {
     private static final int SAMPLES_PER_MARGIN = 4;
     private static final int MAX_LISTING_COUNT = 2000;
     private static final int SIZE_SAMPLE_BYTES = 16 << 10;
+    private static final int MAX_SIZE_SAMPLES = 32;
+    private static final int MAX_SAMPLED_BYTES = 8 << 20;
+
+    /** Records of 1 MiB between two samples then fill at most an eighth of {@code retention.bytes}. */
+    private static final int LIMIT_BYTES_PER_SKIPPED_OFFSET = 8 << 20;
 
     private final LogService log;
     private final Scope term;
@@ -52,6 +58,9 @@ final class RetentionMonitor implements AutoCloseable {
 
     private record Listing(long elapsedMillis, Map<Integer, OffsetRange> offsets) {}
 
+    /** {@code stride} is the number of offsets from one sample to the next. */
+    private record SampledRange(int partition, OffsetRange offsets, long stride) {}
+
     RetentionMonitor(LogService log, Scope term, String topic) {
         this.log = log;
         this.term = new Scope(term, term::fail);
@@ -65,6 +74,10 @@ final class RetentionMonitor implements AutoCloseable {
                         agedOffsets.getOrDefault(partition, 0L),
                         retentionBytes < 0 ? 0 : getSize(partition).findOffsetBefore(retentionBytes / 2))
                 .reduce(0, Math::max);
+    }
+
+    boolean hasSizeLimit() {
+        return retentionBytes >= 0;
     }
 
     void pollIfDue() {
@@ -129,44 +142,58 @@ final class RetentionMonitor implements AutoCloseable {
                         term);
     }
 
-    /** Takes the first batches that each partition has received since the last poll as typical of all of them. */
     private CompletableFuture<Void> measureSizes(Map<Integer, OffsetRange> retained) {
-        List<PartitionFetch> requests = new ArrayList<>();
+        List<SampledRange> ranges = new ArrayList<>();
         retained.forEach((index, range) -> {
             OffsetRange added = getSize(index).findUnmeasuredOffsets(range);
             if (retentionBytes >= 0 && added.start() < added.end()) {
-                requests.add(new PartitionFetch(new LogPartition(topic, index), null, added.start(), SIZE_SAMPLE_BYTES)
-                        .withUncommitted());
+                long stride = Math.max(
+                        retentionBytes / LIMIT_BYTES_PER_SKIPPED_OFFSET,
+                        Math.ceilDiv(added.end() - added.start(), MAX_SIZE_SAMPLES));
+                ranges.add(new SampledRange(index, added, stride));
             }
         });
-        if (requests.isEmpty()) {
+        return sampleSizes(ranges, log.isFetchQuotaExceeded() || log.isRequestQuotaExceeded() ? 0 : MAX_SAMPLED_BYTES);
+    }
+
+    /** Once {@code remainingBytes} is used up, the next sample of each range stands for all of its rest. */
+    private CompletableFuture<Void> sampleSizes(List<SampledRange> ranges, long remainingBytes) {
+        if (ranges.isEmpty()) {
             return CompletableFuture.allOf();
         }
         if (reader == null) {
             reader = log.openReader();
             term.addCloseAction(reader::close);
         }
-        return reader.fetch(requests, 0).thenAcceptAsync(results -> addSizes(requests, results, retained), term);
+        List<PartitionFetch> requests = ranges.stream()
+                .map(range -> new PartitionFetch(
+                                new LogPartition(topic, range.partition()), null, range.offsets().start(), SIZE_SAMPLE_BYTES)
+                        .withUncommitted())
+                .toList();
+        return reader.fetch(requests, 0).thenComposeAsync(results -> {
+            List<SampledRange> remaining = new ArrayList<>();
+            for (int index = 0; index < ranges.size(); index++) {
+                addSample(ranges.get(index), results.get(index), remainingBytes <= 0).ifPresent(remaining::add);
+            }
+            return sampleSizes(remaining, remainingBytes - results.stream().mapToLong(FetchedRecords::countStoredBytes).sum());
+        }, term);
     }
 
-    private void addSizes(
-            List<PartitionFetch> requests, List<FetchedRecords> results, Map<Integer, OffsetRange> retained) {
-        for (int index = 0; index < requests.size(); index++) {
-            FetchedRecords fetched = results.get(index);
-            int partition = requests.get(index).partition().index();
-            if (!fetched.batches().isEmpty()) {
-                long offsetCount = fetched.nextOffset()
-                        - fetched.batches().getFirst().offsets().start();
-                getSize(partition)
-                        .addOffsets(
-                                new OffsetRange(
-                                        requests.get(index).offset(),
-                                        Objects.requireNonNull(retained.get(partition))
-                                                .end()),
-                                (double) fetched.countStoredBytes() / offsetCount,
-                                retentionBytes);
-            }
+    /** Returns the part of {@code range} that needs another sample. */
+    private Optional<SampledRange> addSample(SampledRange range, FetchedRecords sample, boolean isLast) {
+        if (sample.batches().isEmpty()) {
+            return Optional.empty();
         }
+        OffsetRange offsets = range.offsets();
+        long endOffset = isLast
+                ? offsets.end()
+                : Math.min(offsets.end(), Math.max(sample.nextOffset(), offsets.start() + range.stride()));
+        long offsetCount = sample.nextOffset() - sample.batches().getFirst().offsets().start();
+        getSize(range.partition())
+                .addOffsets(new OffsetRange(offsets.start(), endOffset), (double) sample.countStoredBytes() / offsetCount, retentionBytes);
+        return endOffset == offsets.end()
+                ? Optional.empty()
+                : Optional.of(new SampledRange(range.partition(), new OffsetRange(endOffset, offsets.end()), range.stride()));
     }
 
     private PartitionSize getSize(int partition) {

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.source;
 
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -53,13 +55,21 @@ public final class SourceArchiver {
     /** The limits end after this fraction of the retention's margin, so that a longer outage of the coordinators loses nothing. */
     private static final int LIMITED_WAITS_PER_MARGIN = 5;
 
-    private final ClusterControl control;
+    private final Assignment assignment;
     private final LogService log;
     private final Namespace namespace;
     private final Scope term;
     private final Executor copyThread;
     private final Map<Integer, DataflowArchive> archives = new TreeMap<>();
     private final Map<SourceTopic, RetentionMonitor> monitors = new LinkedHashMap<>();
+
+    /**
+     * What a node knows, and what it copies.
+     *
+     * @param selector takes the ID of an archive
+     * @param copiesEarly requires the {@code status} of all tasks, without which a stall cannot be told from progress
+     */
+    public record Assignment(Supplier<Catalog> catalog, Supplier<ClusterStatus> status, IntPredicate selector, boolean copiesEarly) {}
 
     private record SourceTopic(String name, String id) {
         SourceTopic(StreamEntry stream) {
@@ -68,7 +78,11 @@ public final class SourceArchiver {
     }
 
     public SourceArchiver(ClusterControl control, NodeEnvironment environment, Scope term, Executor copyThread) {
-        this.control = control;
+        this(new Assignment(control::getCatalog, control::getStatus, _ -> true, /* copiesEarly= */ true), environment, term, copyThread);
+    }
+
+    public SourceArchiver(Assignment assignment, NodeEnvironment environment, Scope term, Executor copyThread) {
+        this.assignment = assignment;
         log = environment.log();
         namespace = environment.namespace();
         this.term = term;
@@ -81,9 +95,12 @@ public final class SourceArchiver {
             monitors.values().forEach(RetentionMonitor::close);
         });
         term.schedulePeriodically(POLL_MILLIS, () -> {
-            Catalog catalog = control.getCatalog();
+            Catalog catalog = assignment.catalog().get();
             List<SourceTopic> unused = new ArrayList<>(monitors.keySet());
             for (DataflowEntry dataflow : catalog.dataflows().values()) {
+                if (!assignment.selector().test(dataflow.getArchiveId())) {
+                    continue;
+                }
                 DataflowArchive archive = archives.computeIfAbsent(dataflow.getArchiveId(), DataflowArchive::new);
                 for (StreamEntry stream : catalog.listStreams(dataflow)) {
                     archive.addInput(dataflow.getArchiveInput(stream.table().name()));
@@ -143,7 +160,7 @@ public final class SourceArchiver {
 
         /** Returns true if more records can be copied at once. */
         private CompletableFuture<Boolean> runPass() {
-            Catalog catalog = control.getCatalog();
+            Catalog catalog = assignment.catalog().get();
             List<ReplayOffsets> needed =
                     ReplayOffsets.listOffsets(catalog, archive.dataflowId, input.table(), archive.checkpoint);
             if (needed.isEmpty()) {
@@ -179,13 +196,14 @@ public final class SourceArchiver {
         private CompletableFuture<Map<Integer, Long>> findEarlyEnds(
                 DataflowEntry dataflow, StreamEntry stream, List<ReadPosition> starts) {
             List<Integer> partitions =
-                    waiting.observeStatus(dataflow, stream, control.getStatus(), term.getElapsedMillis());
+                    waiting.observeStatus(dataflow, stream, assignment.status().get(), term.getElapsedMillis());
             if (partitions.isEmpty()) {
                 waitStartMillis = term.getElapsedMillis();
             }
-            boolean limited = term.getElapsedMillis() - waitStartMillis
+            // A burst can reach a size limit at any moment, and leaves no time to copy a backlog.
+            boolean limited = !getMonitor(stream).hasSizeLimit() && term.getElapsedMillis() - waitStartMillis
                     < getMonitor(stream).getMarginMillis() / LIMITED_WAITS_PER_MARGIN;
-            if (partitions.isEmpty()
+            if (!assignment.copiesEarly() || partitions.isEmpty()
                     || archive.findWriter()
                             .filter(writer -> limited && writer.getByteCount() >= MAX_EARLY_BYTES)
                             .isPresent()) {
@@ -248,7 +266,7 @@ public final class SourceArchiver {
         }
 
         void startPass() {
-            Catalog catalog = control.getCatalog();
+            Catalog catalog = assignment.catalog().get();
             DataflowEntry dataflow = catalog.dataflows().get(dataflowId);
             boolean readByPass = catalog.dataflows().values().stream()
                     .anyMatch(pass -> pass.isSideOutputPass() && pass.getArchiveId() == dataflowId);
@@ -297,7 +315,7 @@ public final class SourceArchiver {
 
         /** Returns false while a later checkpoint is likely to be reported soon. */
         private boolean tryUpdateCheckpoint(DataflowEntry dataflow) {
-            ClusterStatus status = control.getStatus();
+            ClusterStatus status = assignment.status().get();
             ReplayMark reported = status.findLatestCheckpoint(dataflow);
             if (reported.timeNanos() >= checkpoint.timeNanos()) {
                 checkpoint = reported;

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -54,6 +55,7 @@ public final class Worker implements AutoCloseable {
     private final MemoryAccount memory;
     private final TaskHost host;
     private final WarmUpQueue warmUps;
+    private final FallbackArchiver archiver;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
@@ -92,6 +94,7 @@ public final class Worker implements AutoCloseable {
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
         host = new Host(settings);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
+        archiver = new FallbackArchiver(id, environment, scope, catalogLog::getCatalog, this::getLocalStatus, threadFactory.apply("archive"));
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -104,6 +107,7 @@ public final class Worker implements AutoCloseable {
             scope.addCloseAction(() -> tasks.values().forEach(Task::stop));
             catalogLog.start();
             leaderVerifier.start();
+            archiver.start();
             scheduleHeartbeat();
         });
     }
@@ -207,7 +211,7 @@ public final class Worker implements AutoCloseable {
         } else if (message instanceof NodeMessage.Probe) {
             leaderVerifier
                     .findLeader()
-                    .ifPresent(leader -> environment.sendToLeader(leader, new NodeMessage.ProbeReply(identity)));
+                    .ifPresent(leader -> environment.sendToLeader(leader, new NodeMessage.ProbeReply(identity, scope.getEpochMillis())));
         } else if (message instanceof NodeMessage.DuplicateId duplicate
                 && duplicate.worker().equals(identity)) {
             scope.execute(() -> scope.fail(
@@ -288,6 +292,11 @@ public final class Worker implements AutoCloseable {
                 .map(Task::getStatus)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private ClusterStatus getLocalStatus() {
+        return new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
+                identity.id(), identity.address(), identity.threadCount(), ClusterStatus.State.ACTIVE, warmUps.isWarming(), 0, listStatuses())));
     }
 
     private void sendHeartbeat() {

@@ -1,5 +1,9 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.data.SqlState;
+import io.bullpen.data.QueryException;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.lifecycle.source.CompactedPrefix;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -104,22 +108,21 @@ final class QueryPlacement {
             StreamTail tail = tails.apply(stream);
             return context.checkSourceTopic(stream)
                     .thenCombine(prerequisite, (topic, _) -> topic)
-                    .thenCompose(topic -> context.log()
+                    .thenCompose(_ -> context.log()
                             .listOffsets(stream.table().topic())
-                            .thenComposeAsync(offsets -> scanStream(stream, tail, topic, offsets), context.executor()));
+                            .thenComposeAsync(offsets -> scanStream(stream, tail, offsets), context.executor()));
         });
     }
 
     private CompletableFuture<ScannedStream> scanStream(
-            StreamEntry stream, StreamTail tail, TopicDescription topic, List<OffsetRange> offsets) {
+            StreamEntry stream, StreamTail tail, List<OffsetRange> offsets) {
         LatestStart start = new LatestStart(
                 context.log(),
                 context.executor(),
                 context.catalog(),
                 stream.table(),
-                topic,
                 offsets,
-                context.getNowNanos());
+                context.control().raiseToWorkerClock(context.getNowNanos()));
         return start.scanLatestNanos().thenApply(latestNanos -> {
             tail.adoptScan(start);
             return new ScannedStream(start, latestNanos);
@@ -217,14 +220,27 @@ final class QueryPlacement {
             long startNanos, long queryStartNanos, Consumer<StartPoints> pointCheck) {
         return Dataflows.collectPoints(plan, input -> {
                     StreamEntry stream = streams.get(input.index());
-                    return context.log().listOffsets(stream.table().topic()).thenApply(offsets -> {
-                        StartPoints start = StartPoints.selectPoints(
-                                context.listMarks(input.table()), stream.listReplayableOffsets(offsets), startNanos);
+                    return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
+                        List<ReplayMark> marks = context.listMarks(input.table());
+                        StartPoints start = StartPoints.selectPoints(marks, stream.listReplayableOffsets(offsets), startNanos);
+                        if (!start.equals(StartPoints.selectPoints(marks, offsets, startNanos))) {
+                            reportRemovedBounds(input.table(), startNanos);
+                        }
                         pointCheck.accept(start);
-                        return start.points();
+                        return new CompactedPrefix(context.log(), context.executor(), context.catalog(), stream, context.control().raiseToWorkerClock(context.getNowNanos()))
+                                .skipPrefix(start.points(), offsets, startNanos);
                     });
                 })
                 .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, List.of()));
+    }
+
+    /** Fails unless {@code startNanos} is {@code 'earliest'}, which asks for whatever can be read. */
+    private void reportRemovedBounds(String table, long startNanos) {
+        String message = "the oldest records of table \"%s\" cannot be read again, because a producer's fast clock has used up their arrival bounds".formatted(table);
+        if (startNanos != Long.MIN_VALUE) {
+            throw new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message + "; set 'start' to a later time, or to 'earliest'");
+        }
+        context.notices().accept(message);
     }
 
     private CompletableFuture<Catalog> startDataflow(
@@ -236,10 +252,7 @@ final class QueryPlacement {
             }
             DataflowEntry dataflow =
                     Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
-            List<CatalogChange> changes = new ArrayList<>();
-            starts.forEach(start -> changes.addAll(start.getChanges()));
-            changes.addAll(QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
-            return CompletableFuture.completedFuture(changes);
+            return CompletableFuture.completedFuture(QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
         });
     }
 }

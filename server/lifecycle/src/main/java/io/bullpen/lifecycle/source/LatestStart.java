@@ -29,30 +29,24 @@ public final class LatestStart {
     private final Executor executor;
     private final StreamTable table;
     private final long nowNanos;
-    private final List<CatalogChange> changes;
     private final Catalog catalog;
     private final List<OffsetRange> offsets;
     private final TailScan tail;
+    private final TailScan earlier;
 
-    /** {@code retained} are the offsets of the table's {@code topic}, which were listed before {@code nowNanos}. */
+    /** {@code retained} are the offsets of the table's topic, which were listed before {@code nowNanos}. */
     public LatestStart(
             LogService log,
             Executor executor,
             Catalog current,
             StreamTable table,
-            TopicDescription topic,
             List<OffsetRange> retained,
             long nowNanos) {
         this.log = log;
         this.executor = executor;
         this.table = table;
         this.nowNanos = nowNanos;
-        // A running reader may be beyond the frontier, and requests its own bounds.
-        boolean needsBounds = !topic.logAppendTime()
-                && table.maxFutureSkewNanos() != null
-                && current.listDataflows(table.name()).isEmpty();
-        changes = needsBounds ? List.of(boundUnreadOffsets(current, table.name(), retained, nowNanos)) : List.of();
-        catalog = current.apply(changes);
+        catalog = current;
         StreamEntry stream = catalog.getStream(table.name());
         List<OffsetRange> replayable = stream.listReplayableOffsets(retained);
         // The records of an added partition cannot be classified until the catalog has its first watermark.
@@ -60,18 +54,15 @@ public final class LatestStart {
                 .mapToObj(index -> index < stream.partitionCount() ? replayable.get(index) : new OffsetRange(0, 0))
                 .toList();
         tail = new TailScan(log, executor, table);
-    }
-
-    /** Returns the changes that the scans assume, which must be recorded together with the dataflow. */
-    public List<CatalogChange> getChanges() {
-        return changes;
+        earlier = new TailScan(log, executor, table);
     }
 
     /** Returns true if {@code latest} has a new arrival bound that can reject a record that the scans have accepted. */
     public boolean isOutdatedBy(Catalog latest) {
         Set<ArrivalBound> known = Set.copyOf(catalog.getStream(table.name()).arrivalBounds());
         return latest.getStream(table.name()).arrivalBounds().stream()
-                .anyMatch(bound -> bound.timeNanos() < nowNanos && !known.contains(bound));
+                .filter(bound -> bound.timeNanos() < nowNanos && !known.contains(bound))
+                .anyMatch(bound -> tail.hasAcceptedBeyond(bound) || earlier.hasAcceptedBeyond(bound));
     }
 
     TailScan getTail() {
@@ -108,7 +99,6 @@ public final class LatestStart {
                 mapPartitions(index -> known.get(index).isPresent()
                         ? new OffsetRange(0, 0)
                         : new OffsetRange(offsets.get(index).start(), firstOffsets.get(index)));
-        TailScan earlier = new TailScan(log, executor, table);
         // With a watermark that is too low, a late record would count as a row before the start, and be dropped
         // silently.
         return earlier.scanWatermarks(catalog, nowNanos, earlierOffsets)
@@ -121,19 +111,5 @@ public final class LatestStart {
 
     private <T> List<T> mapPartitions(IntFunction<T> function) {
         return IntStream.range(0, offsets.size()).mapToObj(function).toList();
-    }
-
-    private static CatalogChange boundUnreadOffsets(
-            Catalog catalog, String table, List<OffsetRange> retained, long nowNanos) {
-        List<ArrivalBound> bounds = new ArrayList<>();
-        for (int partition = 0; partition < catalog.getStream(table).partitionCount(); partition++) {
-            OffsetRange unread = new OffsetRange(
-                    ReadFrontier.of(catalog, table, partition).offset(),
-                    retained.get(partition).end());
-            if (unread.start() < unread.end()) {
-                bounds.add(new ArrivalBound(partition, unread, nowNanos));
-            }
-        }
-        return new CatalogChange.AddArrivalBounds(table, bounds);
     }
 }

@@ -27,6 +27,7 @@ final class PartitionTail {
 
     private long nextOffset;
     private long newestNanos = Long.MIN_VALUE;
+    private long maxAcceptedNanos = Long.MIN_VALUE;
 
     /** The offset after the last record that a scan has skipped. */
     private long skippedEndOffset;
@@ -57,6 +58,7 @@ final class PartitionTail {
         long previousNanos = watermark.getNanos();
         RecordClassifier.Kind kind = watermark.applyRecord(decodedKind, record, classifier);
         if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
+            maxAcceptedNanos = Math.max(maxAcceptedNanos, classifier.getTimeNanos());
             skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
         }
         if (kind == RecordClassifier.Kind.UNDECIDED && firstUndecided == null) {
@@ -89,6 +91,10 @@ final class PartitionTail {
     /** Returns the largest event time, where each counts as at most its record's log timestamp plus 1 ms. */
     long getNewestNanos() {
         return newestNanos;
+    }
+
+    long getMaxAcceptedNanos() {
+        return maxAcceptedNanos;
     }
 
     SourcePoint getEndPoint() {

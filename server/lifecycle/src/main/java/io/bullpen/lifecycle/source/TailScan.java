@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle.source;
 
+import java.util.Objects;
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -32,6 +34,12 @@ final class TailScan {
 
     PartitionTail getPartition(int index) {
         return partitions.get(index);
+    }
+
+    /** Returns true if the scans have accepted a time that {@code bound} rejects. */
+    boolean hasAcceptedBeyond(ArrivalBound bound) {
+        return bound.partition() < partitions.size()
+                && getPartition(bound.partition()).getMaxAcceptedNanos() > bound.timeNanos() + Objects.requireNonNull(table.maxFutureSkewNanos());
     }
 
     /** Scans the last records of {@code offsets}. */

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,7 +93,7 @@ class FastClockTest extends ClusterFixture {
         execute("CREATE QUERY newer AS " + TOTALS);
         runFeed(4000);
 
-        assertOnlyRejected(1);
+        assertOnlyRejected(2);
         assertThat(countRecords("bullpen.results.older")).isGreaterThan(170);
         assertThat(countRecords("bullpen.results.newer")).isGreaterThan(50);
     }
@@ -150,26 +151,6 @@ class FastClockTest extends ClusterFixture {
         assertThat(countRecords("bullpen.results.totals")).isGreaterThan(420);
         assertOnlyRejected(200);
         assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(1);
-    }
-
-    @Test
-    void limitsTheBoundsAndTheHistoryOfAProducerJustBeyondTheSkew() {
-        startCluster("off");
-        int roundCount = ArrivalBounds.MAX_COUNT + 20;
-        runFeed(3000);
-        for (int round = 0; round < roundCount; round++) {
-            appendFastEvent(61_500);
-            runFeed(100);
-            simulator.runFor(1500);
-        }
-        assertThat(countRecords("bullpen.late.events")).isZero();
-        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(roundCount);
-        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("cannot repeat query \"totals\"");
-        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(ArrivalBounds.MAX_COUNT);
-
-        execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'fast'");
-        runFeed(10_000);
-        assertThat(countRecords("bullpen.results.history")).isZero();
     }
 
     @Test
@@ -258,6 +239,85 @@ class FastClockTest extends ClusterFixture {
 
     @Test
     @ExpectedFailure(bug = "K20", message = "late records")
+    void makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists() {
+        log.ensureTopic("events", 2);
+        appendFastEvent(70_000);
+        runFeed(15_000);
+        startClusterWithoutQuery("off");
+
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(5000);
+
+        assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
+    }
+
+    @Test
+    void boundsAProducerThatStaysAheadOfATableWithoutQueries() {
+        startClusterWithoutQuery("off");
+        for (int second = 0; second < 100; second++) {
+            appendFastEvent(90_000);
+            runFeed(1000);
+        }
+        runFeed(100_000);
+
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(5000);
+
+        assertOnlyRejected(100);
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSizeLessThan(10);
+    }
+
+    @Test
+    void makesNoRecordLateIfAReaderIsBehindAFastClock() {
+        startCluster("off");
+        runFeed(3000);
+        cluster.getProcess("worker").delayRequests("events", 25_000);
+        runFeed(2000);
+
+        appendFastEvent(70_000);
+        runFeed(40_000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
+    void keepsTheHistoryOfAProducerJustBeyondTheSkew() {
+        startCluster("off");
+        int roundCount = ArrivalBounds.MAX_COUNT + 20;
+        runFeed(3000);
+        for (int round = 0; round < roundCount; round++) {
+            appendFastEvent(61_500);
+            runFeed(100);
+            simulator.runFor(1500);
+        }
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(10_000);
+
+        assertOnlyRejected(roundCount);
+        assertThat(readResults("history")).isEqualTo(readResults("totals"));
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSizeLessThan(20);
+    }
+
+    @Test
+    void refusesAStartWhoseArrivalBoundsWereRemoved() {
+        startClusterWithoutQuery("off");
+        runFeed(60_000);
+        List<ArrivalBound> bounds = LongStream.range(0, ArrivalBounds.MAX_COUNT + 20)
+                .mapToObj(offset -> new ArrivalBound(0, new OffsetRange(offset, offset + 1), 0))
+                .toList();
+        simulator.awaitResult(cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds("events", bounds))));
+
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(ArrivalBounds.MAX_COUNT);
+        assertThatThrownBy(() -> execute("CREATE QUERY history WITH ('start' = '2027-01-08 00:00:00') AS " + TOTALS))
+                .hasMessageContaining("arrival bounds");
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'k0'");
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.history")).isBetween(60, 600 - bounds.size());
+    }
+
+    @Test
     void makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime() {
         startClusterWithoutQuery("off");
         appendFastEvent(70_000);
@@ -291,7 +351,6 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K20a", message = "rejected records")
     void rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery() {
         startClusterWithoutQuery("off");
         appendEvent(0, 2 * FIFTY_MINUTES);

@@ -321,10 +321,77 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K1", message = "but was: \"failed\"")
     void keepsTheRecordsThatExpireWhileNoCoordinatorRuns() {
         log.enforceRetention("events", 30_000, -1);
         cluster.getProcess("coordinator").kill();
+        simulator.runFor(40_000);
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void sharesOneArchiveAcrossRepeatedOutagesOfTheCoordinator() {
+        log.enforceRetention("events", 30_000, -1);
+        for (int second = 0; second < 240; second++) {
+            if (second % 80 == 20) {
+                cluster.getProcess("coordinator").kill();
+            } else if (second % 80 == 60) {
+                cluster.restartNode("coordinator");
+            }
+            appendEvent(0, 0);
+            simulator.runFor(1000);
+        }
+
+        restartNodes();
+        runFeed(30_000);
+
+        assertOutputIsCurrent("totals");
+        assertNothingIsLost();
+    }
+
+    @Test
+    void copiesNothingWhileTheFeedRunsWithoutACoordinator() {
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator").kill();
+        runFeed(60_000);
+
+        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
+    }
+
+    @Test
+    void keepsTheRecordsBeforeABurstOfLargeOnesThatFollowsSmallOnes() {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        log.enforceRetention("events", WEEK_MILLIS, 1_000_000);
+        for (int burst = 0; burst < 6; burst++) {
+            IntStream.range(0, 300).forEach(_ -> appendEvent(0, 0));
+            IntStream.range(0, 25).forEach(_ -> appendEvent(0, "x".repeat(10_000), 0));
+            runFeed(5000);
+        }
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void copiesALargeBacklogAtOnceUnderASizeLimit() {
+        cluster.getProcess("worker").kill();
+        LogPartition partition = new LogPartition("events", 0);
+        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
+        log.enforceRetention("events", WEEK_MILLIS, 1L << 30);
+
+        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 20_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K1", message = "but was: \"failed\"")
+    void keepsTheRecordsThatExpireWhileNoNodeRuns() {
+        log.enforceRetention("events", 30_000, -1);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
         simulator.runFor(40_000);
         restartNodes();
         runFeed(15_000);

@@ -1,0 +1,39 @@
+package io.bullpen.cluster.coordinator;
+
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
+import io.bullpen.cluster.protocol.NodeMessage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.bullpen.environment.Scope;
+
+/** Follows the wall clocks of the workers, independently of the leader's own. Any thread may read it. */
+final class WorkerClocks {
+    private static final int MAX_AGE_MILLIS = 10_000;
+
+    private final Scope term;
+    private final Map<String, Reading> readingsByWorker = new ConcurrentHashMap<>();
+
+    private record Reading(long epochMillis, long elapsedMillis) {}
+
+    WorkerClocks(Scope term) {
+        this.term = term;
+    }
+
+    void onReply(NodeMessage.ProbeReply reply) {
+        readingsByWorker.put(reply.worker().id(), new Reading(reply.epochMillis(), term.getElapsedMillis()));
+    }
+
+    /** Returns the median of the clocks that were reported recently, or the later of the two in the middle. */
+    OptionalLong findMedianNanos() {
+        long nowMillis = term.getElapsedMillis();
+        readingsByWorker.values().removeIf(reading -> nowMillis - reading.elapsedMillis() > MAX_AGE_MILLIS);
+        long[] timesMillis = readingsByWorker.values().stream()
+                .mapToLong(reading -> reading.epochMillis() + nowMillis - reading.elapsedMillis())
+                .sorted()
+                .toArray();
+        return timesMillis.length == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(TimeUnit.MILLISECONDS.toNanos(timesMillis[timesMillis.length / 2]));
+    }
+}

@@ -1,0 +1,58 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.TimeUnit;
+import io.bullpen.sql.ValueText;
+import java.util.Arrays;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import io.bullpen.environment.log.LogPartition;
+
+/** Queries with a past start on a topic that was once compacted. */
+class CompactedStartTest extends ClusterFixture {
+    private static final LogPartition PARTITION = new LogPartition("events", 0);
+
+    private final long startMillis = simulator.getEpochMillis() + 20_000;
+
+    CompactedStartTest() {
+        log.ensureTopic("events", 2);
+    }
+
+    @Test
+    void readsEveryRowOfAStartAboveTheCompactedOffsets() {
+        runFeed(30_000);
+        createQueryAfterCompacting(0, 1, 7, 150);
+
+        assertThat(getProgress("totals").formatState()).isNotEqualTo("failed");
+        assertThat(readResults("totals")).hasSize(2 * 97);
+        assertOutputEqualsReference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 250})
+    void failsIfACompactedRecordCanFollowTheStart(int offset) {
+        runFeed(30_000);
+        createQueryAfterCompacting(0, offset);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+    }
+
+    @Test
+    void failsIfARowAfterTheStartPrecedesACompactedOffset() {
+        runFeed(1000);
+        appendEvent(0, -25_000);
+        runFeed(29_000);
+        createQueryAfterCompacting(0, 150);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+    }
+
+    private void createQueryAfterCompacting(int... offsets) {
+        Arrays.stream(offsets).forEach(offset -> log.compactRecord(PARTITION, offset));
+        startClusterWithoutQuery("off");
+        execute("CREATE QUERY totals WITH ('start' = '%s') AS %s"
+                .formatted(ValueText.formatTimestamp(TimeUnit.MILLISECONDS.toNanos(startMillis)), TOTALS));
+        simulator.runFor(10_000);
+    }
+}
