@@ -70,12 +70,14 @@ public final class SimulatedRegistry implements RegistryTransport {
         Matcher listing = LIST_PATH.matcher(request.path());
         if (listing.matches()) {
             // A registry can have a lower page limit than the request.
-            return new Response(200, versions.stream()
-                    .filter(version -> listsId.test(version.path("id").asInt()))
-                    .skip(Integer.parseInt(listing.group(1)))
-                    .limit(2)
-                    .toList()
-                    .toString());
+            return new Response(
+                    200,
+                    versions.stream()
+                            .filter(version -> listsId.test(version.path("id").asInt()))
+                            .skip(Integer.parseInt(listing.group(1)))
+                            .limit(2)
+                            .toList()
+                            .toString());
         }
         Matcher bySubject = SUBJECT_PATH.matcher(request.path());
         if (!bySubject.matches()) {

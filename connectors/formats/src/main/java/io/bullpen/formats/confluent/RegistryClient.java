@@ -1,8 +1,5 @@
 package io.bullpen.formats.confluent;
 
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.SortedSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.data.Column;
@@ -29,7 +26,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The schema registry of one table, for one operation, in which it requests each ID once. Its futures fail with a {@link QueryException} that names the registry and the cause. */
@@ -76,38 +76,53 @@ public final class RegistryClient {
      * decides every ID far above the listed ones. A list that omits a schema of {@code stored}, or one of the lowest other {@code ids}
      * that exists, is not used.
      */
-    public CompletableFuture<SchemaHistory> resolveSchemas(SchemaHistory stored, Collection<Integer> ids, int partition, long endOffset) {
+    public CompletableFuture<SchemaHistory> resolveSchemas(
+            SchemaHistory stored, Collection<Integer> ids, int partition, long endOffset) {
         if (ids.size() < MIN_LISTING_ID_COUNT) {
             return resolveSchemas(ids, partition, endOffset);
         }
         if (listing == null) {
-            listing = new SchemaListing(path -> sendRequest(0, path, null).thenApply(response -> response.status() == 200 ? parseBody(response) : MAPPER.missingNode())).listIds();
+            listing = new SchemaListing(path -> sendRequest(0, path, null)
+                            .thenApply(
+                                    response -> response.status() == 200 ? parseBody(response) : MAPPER.missingNode()))
+                    .listIds();
         }
         return listing.thenCompose(listed -> {
             if (listed.isEmpty() || !listed.containsAll(stored.schemas().keySet())) {
                 return resolveSchemas(ids, partition, endOffset);
             }
-            List<Integer> probedIds = ids.stream().filter(id -> !listed.contains(id)).sorted().limit(MAX_CONCURRENT_LOOKUPS).toList();
-            var range = new SchemaHistory.CheckedRange(partition, 0, endOffset, List.of(), SchemaListing.computeIdLimit(listed));
+            List<Integer> probedIds = ids.stream()
+                    .filter(id -> !listed.contains(id))
+                    .sorted()
+                    .limit(MAX_CONCURRENT_LOOKUPS)
+                    .toList();
+            var range = new SchemaHistory.CheckedRange(
+                    partition, 0, endOffset, List.of(), SchemaListing.computeIdLimit(listed));
             return collectLookups(ids, id -> listed.contains(id) || probedIds.contains(id), partition, endOffset)
                     .thenCompose(found -> listed.containsAll(found.schemas().keySet())
-                            ? CompletableFuture.completedFuture(SchemaHistory.ofLookups(found.schemas(), found.missingSchemas(), List.of(range)))
+                            ? CompletableFuture.completedFuture(
+                                    SchemaHistory.ofLookups(found.schemas(), found.missingSchemas(), List.of(range)))
                             : resolveSchemas(ids, partition, endOffset));
         });
     }
 
     /** Counts the {@code ids} that are not {@code requested} as missing. */
-    private synchronized CompletableFuture<SchemaHistory> collectLookups(Collection<Integer> ids, Predicate<Integer> requested, int partition, long endOffset) {
+    private synchronized CompletableFuture<SchemaHistory> collectLookups(
+            Collection<Integer> ids, Predicate<Integer> requested, int partition, long endOffset) {
         return Futures.collectAll(ids.stream()
                         .filter(requested)
-                        .map(id -> lookups.computeIfAbsent(id, this::enqueueLookup).thenApply(schema -> schema.map(found -> Map.entry(id, found))))
+                        .map(id -> lookups.computeIfAbsent(id, this::enqueueLookup)
+                                .thenApply(schema -> schema.map(found -> Map.entry(id, found))))
                         .toList())
                 .thenApply(answers -> {
                     SortedMap<Integer, SchemaHistory.WriterSchema> schemas = new TreeMap<>();
                     answers.forEach(answer -> answer.ifPresent(entry -> schemas.put(entry.getKey(), entry.getValue())));
                     return SchemaHistory.ofLookups(
                             schemas,
-                            ids.stream().filter(id -> !schemas.containsKey(id)).map(id -> new SchemaHistory.MissingSchema(id, partition, endOffset)).toList(),
+                            ids.stream()
+                                    .filter(id -> !schemas.containsKey(id))
+                                    .map(id -> new SchemaHistory.MissingSchema(id, partition, endOffset))
+                                    .toList(),
                             List.of());
                 });
     }

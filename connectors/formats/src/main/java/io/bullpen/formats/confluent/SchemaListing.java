@@ -1,12 +1,12 @@
 package io.bullpen.formats.confluent;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Function;
+import java.util.Collections;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the IDs of a registry's schemas in all contexts, including those that were deleted but can still be looked up. */
 final class SchemaListing {
@@ -31,23 +31,26 @@ final class SchemaListing {
 
     /** Returns no ID unless the registry gives the whole list. */
     CompletableFuture<SortedSet<Integer>> listIds() {
-        return readPages(null).exceptionally(_ -> false).thenApply(complete -> complete ? ids : Collections.emptySortedSet());
+        return readPages(null)
+                .exceptionally(_ -> false)
+                .thenApply(complete -> complete ? ids : Collections.emptySortedSet());
     }
 
     /** Returns false if the list may be incomplete. Only an empty page ends it, because a registry can have a lower page limit. */
     private CompletableFuture<Boolean> readPages(@Nullable JsonNode previousPage) {
-        return sender.apply("/schemas?deleted=true&subjectPrefix=:*:&limit=%d&offset=%d".formatted(PAGE_SIZE, offset)).thenCompose(page -> {
-            if (!page.isArray() || page.equals(previousPage) || ++pageCount > MAX_PAGE_COUNT) {
-                return CompletableFuture.completedFuture(false);
-            }
-            for (JsonNode schema : page) {
-                if (!schema.path("id").isInt()) {
-                    return CompletableFuture.completedFuture(false);
-                }
-                ids.add(schema.path("id").asInt());
-            }
-            offset += page.size();
-            return page.isEmpty() ? CompletableFuture.completedFuture(true) : readPages(page);
-        });
+        return sender.apply("/schemas?deleted=true&subjectPrefix=:*:&limit=%d&offset=%d".formatted(PAGE_SIZE, offset))
+                .thenCompose(page -> {
+                    if (!page.isArray() || page.equals(previousPage) || ++pageCount > MAX_PAGE_COUNT) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    for (JsonNode schema : page) {
+                        if (!schema.path("id").isInt()) {
+                            return CompletableFuture.completedFuture(false);
+                        }
+                        ids.add(schema.path("id").asInt());
+                    }
+                    offset += page.size();
+                    return page.isEmpty() ? CompletableFuture.completedFuture(true) : readPages(page);
+                });
     }
 }

@@ -78,7 +78,12 @@ public record SchemaHistory(
         }
 
         CheckedRange withKnownIds(List<Integer> ids) {
-            return new CheckedRange(partition, startOffset, endOffset, ids.stream().filter(id -> id >= minId).toList(), minId);
+            return new CheckedRange(
+                    partition,
+                    startOffset,
+                    endOffset,
+                    ids.stream().filter(id -> id >= minId).toList(),
+                    minId);
         }
     }
 
@@ -100,7 +105,8 @@ public record SchemaHistory(
         return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of());
     }
 
-    public static SchemaHistory ofLookups(SortedMap<Integer, WriterSchema> schemas, List<MissingSchema> missing, List<CheckedRange> ranges) {
+    public static SchemaHistory ofLookups(
+            SortedMap<Integer, WriterSchema> schemas, List<MissingSchema> missing, List<CheckedRange> ranges) {
         return new SchemaHistory(schemas, missing, List.of(), List.of(), List.of(), ranges);
     }
 

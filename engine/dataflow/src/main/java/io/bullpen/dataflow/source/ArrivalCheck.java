@@ -9,7 +9,6 @@ import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.dataflow.protocol.BoundRequest;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.StreamTable;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -122,7 +121,8 @@ final class ArrivalCheck {
         rangeEndOffset = bound.offsets().end();
         limitNanos = addSkew(bound.timeNanos());
         if (bound.offsets().start() > observedOffset) {
-            boolean merged = bounds.findBoundFrom(observedOffset).orElseThrow().offsets().start() < observedOffset;
+            boolean merged =
+                    bounds.findBoundFrom(observedOffset).orElseThrow().offsets().start() < observedOffset;
             earlierOutcomes = merged ? earlierOutcomes.combineWith(getOutcomes()) : getOutcomes();
             observedOffset = bound.offsets().start();
             maxAdmittedNanos = Long.MIN_VALUE;

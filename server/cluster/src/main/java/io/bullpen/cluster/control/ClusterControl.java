@@ -1,6 +1,5 @@
 package io.bullpen.cluster.control;
 
-import java.util.OptionalLong;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -10,6 +9,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package io.bullpen.cluster.coordinator;
 
-import io.bullpen.cluster.source.FutureRecordMonitor;
-import java.util.OptionalLong;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -22,6 +20,7 @@ import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.source.ArrivalRecorder;
+import io.bullpen.cluster.source.FutureRecordMonitor;
 import io.bullpen.cluster.source.IdleMonitor;
 import io.bullpen.cluster.source.MarkRecorder;
 import io.bullpen.cluster.source.SchemaRecorder;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

@@ -1,11 +1,11 @@
 package io.bullpen.cluster.coordinator;
 
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalLong;
 import io.bullpen.cluster.protocol.NodeMessage;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.bullpen.environment.Scope;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Follows the wall clocks of the workers, independently of the leader's own. Any thread may read it. */
 final class WorkerClocks {

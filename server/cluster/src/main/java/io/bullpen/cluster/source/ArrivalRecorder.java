@@ -63,9 +63,10 @@ public final class ArrivalRecorder {
         ClusterControl.Hold hold = new ClusterControl.Hold.Readers(table.name(), replies::add);
         return log.listOffsets(table.topic())
                 .thenCompose(offsets -> control.updateCatalog(hold, (catalog, _) -> {
-                    Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition = listHeldReaders(replies, catalog, table.name()).stream()
-                            .sorted(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
-                            .collect(Collectors.groupingBy(TaskStatus.PartitionStatus::partition));
+                    Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition =
+                            listHeldReaders(replies, catalog, table.name()).stream()
+                                    .sorted(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
+                                    .collect(Collectors.groupingBy(TaskStatus.PartitionStatus::partition));
                     List<ArrivalBound> bounds = IntStream.range(0, offsets.size())
                             .mapToObj(partition -> chooseBounds(
                                     catalog,
@@ -79,7 +80,8 @@ public final class ArrivalRecorder {
                 }));
     }
 
-    static List<TaskStatus.PartitionStatus> listHeldReaders(List<NodeMessage.HoldReply> replies, Catalog catalog, String table) {
+    static List<TaskStatus.PartitionStatus> listHeldReaders(
+            List<NodeMessage.HoldReply> replies, Catalog catalog, String table) {
         return replies.stream()
                 .filter(reply -> reply.catalogVersion() == catalog.version())
                 .flatMap(reply -> reply.partitions().stream())
@@ -115,7 +117,9 @@ public final class ArrivalRecorder {
                 : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
         return tryMergeLastTwo(recorded.bounds(), request.sincePreviousBound(), nowNanos, skewNanos)
                 .map(merged -> List.of(merged, added))
-                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition)) ? List.of(added) : List.of());
+                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition))
+                        ? List.of(added)
+                        : List.of());
     }
 
     /**
@@ -128,7 +132,8 @@ public final class ArrivalRecorder {
             return Optional.empty();
         }
         ArrivalBound last = bounds.getLast();
-        var offsets = new OffsetRange(bounds.get(bounds.size() - 2).offsets().start(), last.offsets().end());
+        var offsets = new OffsetRange(
+                bounds.get(bounds.size() - 2).offsets().start(), last.offsets().end());
         long timeNanos = Math.min(nowNanos, outcomes.minRejectedNanos() - skewNanos - 1);
         return outcomes.agreesWith(offsets.start(), timeNanos + skewNanos)
                 ? Optional.of(new ArrivalBound(last.partition(), offsets, timeNanos))
@@ -141,7 +146,8 @@ public final class ArrivalRecorder {
      */
     private static boolean canExtendLast(ArrivalBounds recorded, BoundRequest request, long limitNanos) {
         return !recorded.bounds().isEmpty()
-                && request.sinceLastBound().agreesWith(recorded.bounds().getLast().offsets().start(), limitNanos);
+                && request.sinceLastBound()
+                        .agreesWith(recorded.bounds().getLast().offsets().start(), limitNanos);
     }
 
     /** Returns the lowest offset of {@code partition} that a recovery would read. */

@@ -1,25 +1,25 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.ArrivalBound;
+import io.bullpen.catalog.ArrivalBounds;
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.cluster.control.ClusterStatus;
-import io.bullpen.catalog.Catalog;
-import java.util.OptionalLong;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import io.bullpen.catalog.StreamEntry;
-import io.bullpen.environment.log.LogService;
-import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.catalog.ArrivalBounds;
-import io.bullpen.catalog.ArrivalBound;
-import java.util.concurrent.CompletableFuture;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Records an {@link ArrivalBound} for a record that is dated in the future and that no reader reaches, because its table has no
@@ -60,10 +60,11 @@ public final class FutureRecordMonitor {
         String topic = stream.table().topic();
         long limitMillis = TimeUnit.NANOSECONDS.toMillis(control.raiseToWorkerClock(term.getEpochNanos()))
                 + TimeUnit.NANOSECONDS.toMillis(skewNanos);
-        return log.findAvailableOffsets(topic, limitMillis + 1).thenCompose(first -> first.values().stream().allMatch(offset -> offset == Long.MAX_VALUE)
-                ? CompletableFuture.allOf()
-                : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
-                        .thenComposeAsync(second -> boundIfUnread(stream, List.of(first, second)), term));
+        return log.findAvailableOffsets(topic, limitMillis + 1)
+                .thenCompose(first -> first.values().stream().allMatch(offset -> offset == Long.MAX_VALUE)
+                        ? CompletableFuture.allOf()
+                        : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
+                                .thenComposeAsync(second -> boundIfUnread(stream, List.of(first, second)), term));
     }
 
     /** Waits first, because a reader that keeps up requests a bound itself, which can extend the previous one. */
@@ -74,9 +75,12 @@ public final class FutureRecordMonitor {
             List<Integer> partitions = listUnreadPartitions(stream, searches);
             return partitions.isEmpty()
                     ? CompletableFuture.allOf()
-                    : log.describeTopic(stream.table().topic()).thenCompose(found -> found.filter(topic -> !topic.logAppendTime() && topic.id().equals(stream.topicId())).isPresent()
-                            ? CompletableFuture.allOf(recordBounds(stream, partitions))
-                            : CompletableFuture.allOf());
+                    : log.describeTopic(stream.table().topic())
+                            .thenCompose(found -> found.filter(topic -> !topic.logAppendTime()
+                                                    && topic.id().equals(stream.topicId()))
+                                            .isPresent()
+                                    ? CompletableFuture.allOf(recordBounds(stream, partitions))
+                                    : CompletableFuture.allOf());
         });
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.Optional;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -16,7 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -167,16 +166,28 @@ final class RetentionMonitor implements AutoCloseable {
         }
         List<PartitionFetch> requests = ranges.stream()
                 .map(range -> new PartitionFetch(
-                                new LogPartition(topic, range.partition()), null, range.offsets().start(), SIZE_SAMPLE_BYTES)
+                                new LogPartition(topic, range.partition()),
+                                null,
+                                range.offsets().start(),
+                                SIZE_SAMPLE_BYTES)
                         .withUncommitted())
                 .toList();
-        return reader.fetch(requests, 0).thenComposeAsync(results -> {
-            List<SampledRange> remaining = new ArrayList<>();
-            for (int index = 0; index < ranges.size(); index++) {
-                addSample(ranges.get(index), results.get(index), remainingBytes <= 0).ifPresent(remaining::add);
-            }
-            return sampleSizes(remaining, remainingBytes - results.stream().mapToLong(FetchedRecords::countStoredBytes).sum());
-        }, term);
+        return reader.fetch(requests, 0)
+                .thenComposeAsync(
+                        results -> {
+                            List<SampledRange> remaining = new ArrayList<>();
+                            for (int index = 0; index < ranges.size(); index++) {
+                                addSample(ranges.get(index), results.get(index), remainingBytes <= 0)
+                                        .ifPresent(remaining::add);
+                            }
+                            return sampleSizes(
+                                    remaining,
+                                    remainingBytes
+                                            - results.stream()
+                                                    .mapToLong(FetchedRecords::countStoredBytes)
+                                                    .sum());
+                        },
+                        term);
     }
 
     /** Returns the part of {@code range} that needs another sample. */
@@ -188,12 +199,17 @@ final class RetentionMonitor implements AutoCloseable {
         long endOffset = isLast
                 ? offsets.end()
                 : Math.min(offsets.end(), Math.max(sample.nextOffset(), offsets.start() + range.stride()));
-        long offsetCount = sample.nextOffset() - sample.batches().getFirst().offsets().start();
+        long offsetCount =
+                sample.nextOffset() - sample.batches().getFirst().offsets().start();
         getSize(range.partition())
-                .addOffsets(new OffsetRange(offsets.start(), endOffset), (double) sample.countStoredBytes() / offsetCount, retentionBytes);
+                .addOffsets(
+                        new OffsetRange(offsets.start(), endOffset),
+                        (double) sample.countStoredBytes() / offsetCount,
+                        retentionBytes);
         return endOffset == offsets.end()
                 ? Optional.empty()
-                : Optional.of(new SampledRange(range.partition(), new OffsetRange(endOffset, offsets.end()), range.stride()));
+                : Optional.of(
+                        new SampledRange(range.partition(), new OffsetRange(endOffset, offsets.end()), range.stride()));
     }
 
     private PartitionSize getSize(int partition) {

@@ -90,15 +90,17 @@ public final class SchemaRecorder {
                         stream,
                         readers,
                         IntStream.range(0, readers.size())
-                                .mapToObj(index ->
-                                        combineLookups(first.get(index), second.get(index)))
+                                .mapToObj(index -> combineLookups(first.get(index), second.get(index)))
                                 .toList()));
     }
 
     /** Keeps the schemas that either lookup has found, and counts as missing only what both lack. */
     private static SchemaHistory combineLookups(SchemaHistory first, SchemaHistory second) {
-        return first.withoutOffsets().plus(first.checkedRanges().isEmpty()
-                ? SchemaHistory.ofLookups(second.schemas(), second.missingSchemas(), List.of()) : second);
+        return first.withoutOffsets()
+                .plus(
+                        first.checkedRanges().isEmpty()
+                                ? SchemaHistory.ofLookups(second.schemas(), second.missingSchemas(), List.of())
+                                : second);
     }
 
     /** Passes a history for each of {@code readers} to {@code listener}. */
@@ -111,7 +113,8 @@ public final class SchemaRecorder {
         RegistryClient registry = new RegistryClient(transport, table, table.format());
         term.whenDone(
                 Futures.collectAll(IntStream.range(0, readers.size())
-                        .mapToObj(index -> registry.resolveSchemas(stream.schemaHistory(),
+                        .mapToObj(index -> registry.resolveSchemas(
+                                stream.schemaHistory(),
                                 idsByReaderIndex.apply(index),
                                 readers.get(index).partition(),
                                 readers.get(index).endOffset()))

@@ -1,7 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -30,6 +28,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,8 @@ public final class SourceArchiver {
      * @param selector takes the ID of an archive
      * @param copiesEarly requires the {@code status} of all tasks, without which a stall cannot be told from progress
      */
-    public record Assignment(Supplier<Catalog> catalog, Supplier<ClusterStatus> status, IntPredicate selector, boolean copiesEarly) {}
+    public record Assignment(
+            Supplier<Catalog> catalog, Supplier<ClusterStatus> status, IntPredicate selector, boolean copiesEarly) {}
 
     private record SourceTopic(String name, String id) {
         SourceTopic(StreamEntry stream) {
@@ -78,7 +79,11 @@ public final class SourceArchiver {
     }
 
     public SourceArchiver(ClusterControl control, NodeEnvironment environment, Scope term, Executor copyThread) {
-        this(new Assignment(control::getCatalog, control::getStatus, _ -> true, /* copiesEarly= */ true), environment, term, copyThread);
+        this(
+                new Assignment(control::getCatalog, control::getStatus, _ -> true, /* copiesEarly= */ true),
+                environment,
+                term,
+                copyThread);
     }
 
     public SourceArchiver(Assignment assignment, NodeEnvironment environment, Scope term, Executor copyThread) {
@@ -201,9 +206,11 @@ public final class SourceArchiver {
                 waitStartMillis = term.getElapsedMillis();
             }
             // A burst can reach a size limit at any moment, and leaves no time to copy a backlog.
-            boolean limited = !getMonitor(stream).hasSizeLimit() && term.getElapsedMillis() - waitStartMillis
-                    < getMonitor(stream).getMarginMillis() / LIMITED_WAITS_PER_MARGIN;
-            if (!assignment.copiesEarly() || partitions.isEmpty()
+            boolean limited = !getMonitor(stream).hasSizeLimit()
+                    && term.getElapsedMillis() - waitStartMillis
+                            < getMonitor(stream).getMarginMillis() / LIMITED_WAITS_PER_MARGIN;
+            if (!assignment.copiesEarly()
+                    || partitions.isEmpty()
                     || archive.findWriter()
                             .filter(writer -> limited && writer.getByteCount() >= MAX_EARLY_BYTES)
                             .isPresent()) {

@@ -1,18 +1,18 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.catalog.DataflowEntry;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.catalog.Catalog;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.environment.Scope;
-import io.bullpen.cluster.protocol.NodeEnvironment;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Continues the archives of the dataflows whose task 0 is assigned to this worker, while no coordinator renews its lease. Writers
@@ -32,7 +32,12 @@ final class FallbackArchiver {
 
     /** {@code status} has the tasks of this worker, among which task 0 reports the last checkpoint. */
     FallbackArchiver(
-            String workerId, NodeEnvironment environment, Scope scope, Supplier<Catalog> catalog, Supplier<ClusterStatus> status, Executor copyThread) {
+            String workerId,
+            NodeEnvironment environment,
+            Scope scope,
+            Supplier<Catalog> catalog,
+            Supplier<ClusterStatus> status,
+            Executor copyThread) {
         this.workerId = workerId;
         this.environment = environment;
         this.scope = scope;
@@ -50,7 +55,9 @@ final class FallbackArchiver {
             stopCopying();
             return CompletableFuture.allOf();
         }
-        return environment.log().listOffsets(environment.namespace().getLeasePartition().topic())
+        return environment
+                .log()
+                .listOffsets(environment.namespace().getLeasePartition().topic())
                 .thenAcceptAsync(offsets -> onLeaseOffset(offsets.getFirst().end()), scope);
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -8,6 +7,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -94,7 +94,8 @@ public final class Worker implements AutoCloseable {
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
         host = new Host(settings);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
-        archiver = new FallbackArchiver(id, environment, scope, catalogLog::getCatalog, this::getLocalStatus, threadFactory.apply("archive"));
+        archiver = new FallbackArchiver(
+                id, environment, scope, catalogLog::getCatalog, this::getLocalStatus, threadFactory.apply("archive"));
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -211,7 +212,8 @@ public final class Worker implements AutoCloseable {
         } else if (message instanceof NodeMessage.Probe) {
             leaderVerifier
                     .findLeader()
-                    .ifPresent(leader -> environment.sendToLeader(leader, new NodeMessage.ProbeReply(identity, scope.getEpochMillis())));
+                    .ifPresent(leader -> environment.sendToLeader(
+                            leader, new NodeMessage.ProbeReply(identity, scope.getEpochMillis())));
         } else if (message instanceof NodeMessage.DuplicateId duplicate
                 && duplicate.worker().equals(identity)) {
             scope.execute(() -> scope.fail(
@@ -296,7 +298,13 @@ public final class Worker implements AutoCloseable {
 
     private ClusterStatus getLocalStatus() {
         return new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
-                identity.id(), identity.address(), identity.threadCount(), ClusterStatus.State.ACTIVE, warmUps.isWarming(), 0, listStatuses())));
+                identity.id(),
+                identity.address(),
+                identity.threadCount(),
+                ClusterStatus.State.ACTIVE,
+                warmUps.isWarming(),
+                0,
+                listStatuses())));
     }
 
     private void sendHeartbeat() {

@@ -109,12 +109,28 @@ public final class GapResumption {
         return generation.recovery();
     }
 
+    /** A dataflow that is still at its start has published nothing, so that start delays only its own queries. */
     private long findEarliestCutNanos() {
-        return failedDataflows.stream()
+        List<DataflowEntry> dataflows = failedDataflows.stream()
                 .filter(dataflow -> !dataflow.isSideOutputPass())
-                .mapToLong(dataflow -> Math.max(dataflow.startNanos(), dataflow.computeEarliestCutNanos()))
-                .max()
-                .orElseThrow();
+                .toList();
+        return dataflows.stream()
+                .filter(dataflow -> dataflow.computeEarliestCutNanos() > dataflow.startNanos())
+                .mapToLong(DataflowEntry::computeEarliestCutNanos)
+                .reduce(
+                        dataflows.stream()
+                                .mapToLong(DataflowEntry::startNanos)
+                                .min()
+                                .orElseThrow(),
+                        Math::max);
+    }
+
+    private long findMinStartNanos(QueryEntry old) {
+        long dataflowNanos =
+                CatalogLookup.getDataflow(context.catalog(), getLastWriter(old)).startNanos();
+        return dataflowNanos > old.query().startNanos()
+                ? CutTimes.roundUpToSecond(dataflowNanos)
+                : old.query().startNanos();
     }
 
     private CompletableFuture<Catalog> recordGaps(List<StreamRestart.Start> starts) {
@@ -236,7 +252,7 @@ public final class GapResumption {
             changes.add(version.toEntry(
                     latest.nextId() + index,
                     successor,
-                    Math.max(startNanos, queries.get(index).query().startNanos()),
+                    Math.max(startNanos, findMinStartNanos(queries.get(index))),
                     List.of()));
         }
         return changes;

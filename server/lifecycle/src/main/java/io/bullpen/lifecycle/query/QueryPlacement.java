@@ -1,22 +1,20 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.data.SqlState;
-import io.bullpen.data.QueryException;
-import io.bullpen.catalog.ReplayMark;
-import io.bullpen.lifecycle.source.CompactedPrefix;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.source.CompactedPrefix;
 import io.bullpen.lifecycle.source.LatestStart;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.source.StreamTail;
@@ -24,7 +22,6 @@ import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -222,12 +219,18 @@ final class QueryPlacement {
                     StreamEntry stream = streams.get(input.index());
                     return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
                         List<ReplayMark> marks = context.listMarks(input.table());
-                        StartPoints start = StartPoints.selectPoints(marks, stream.listReplayableOffsets(offsets), startNanos);
+                        StartPoints start =
+                                StartPoints.selectPoints(marks, stream.listReplayableOffsets(offsets), startNanos);
                         if (!start.equals(StartPoints.selectPoints(marks, offsets, startNanos))) {
                             reportRemovedBounds(input.table(), startNanos);
                         }
                         pointCheck.accept(start);
-                        return new CompactedPrefix(context.log(), context.executor(), context.catalog(), stream, context.control().raiseToWorkerClock(context.getNowNanos()))
+                        return new CompactedPrefix(
+                                        context.log(),
+                                        context.executor(),
+                                        context.catalog(),
+                                        stream,
+                                        context.control().raiseToWorkerClock(context.getNowNanos()))
                                 .skipPrefix(start.points(), offsets, startNanos);
                     });
                 })
@@ -236,9 +239,13 @@ final class QueryPlacement {
 
     /** Fails unless {@code startNanos} is {@code 'earliest'}, which asks for whatever can be read. */
     private void reportRemovedBounds(String table, long startNanos) {
-        String message = "the oldest records of table \"%s\" cannot be read again, because a producer's fast clock has used up their arrival bounds".formatted(table);
+        String message =
+                "the oldest records of table \"%s\" cannot be read again, because a producer's fast clock has used up their arrival bounds"
+                        .formatted(table);
         if (startNanos != Long.MIN_VALUE) {
-            throw new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message + "; set 'start' to a later time, or to 'earliest'");
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    message + "; set 'start' to a later time, or to 'earliest'");
         }
         context.notices().accept(message);
     }
@@ -252,7 +259,8 @@ final class QueryPlacement {
             }
             DataflowEntry dataflow =
                     Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
-            return CompletableFuture.completedFuture(QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
+            return CompletableFuture.completedFuture(
+                    QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
         });
     }
 }

@@ -68,11 +68,10 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                     CompletableFuture<Start> start = truncated
                             ? startWithoutHistory(topicId, retained, this::findReadOffset)
                             : omitCompactedOffsets(loss, stream.listReplayableOffsets(retained))
-                                    .thenCompose(complete -> startFromMarks(complete, cutNanos));
+                                    .thenCompose(complete -> startFromMarks(loss, complete, cutNanos));
                     // Truncated records can be newer than any that remain.
                     return truncated || hasError(MissingData::reportsTruncation)
-                            ? start.thenApply(
-                                    found -> found.raiseLostNanos(loss.boundEventNanos(context.getNowNanos())))
+                            ? start.thenApply(found -> found.raiseLostNanos(loss.boundEventNanos(getNowNanos())))
                             : start;
                 });
     }
@@ -119,7 +118,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 .orElseThrow();
     }
 
-    private CompletableFuture<Start> startFromMarks(List<OffsetRange> retained, long cutNanos) {
+    private CompletableFuture<Start> startFromMarks(SourceLoss loss, List<OffsetRange> retained, long cutNanos) {
         List<ReplayMark> marks = context.listMarks(getTable());
         List<SourcePoint> points =
                 StartPoints.selectPoints(marks, retained, cutNanos).points();
@@ -132,8 +131,8 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                         > StartPoints.findLastPointBefore(ownMarks, point.partition(), cutNanos)
                                 .offset())
                 .toList();
-        return new SourceLoss(context.log(), context.executor(), stream)
-                .boundLostNanos(pointsAfterLoss, retained, context.getNowNanos())
+        return loss.findExpiredEnds(retained, getNowNanos())
+                .thenCompose(expiredEnds -> loss.boundLostNanos(pointsAfterLoss, retained, expiredEnds, getNowNanos()))
                 .thenApply(lostNanos -> new Start(getTable(), null, points, lostNanos));
     }
 
@@ -161,7 +160,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 .withTiming(stream.timing())
                 .withSchemaHistory(stream.schemaHistory().withoutOffsets());
         return new SourceLoss(context.log(), context.executor(), replacement)
-                .boundLostNanos(points, retained, context.getNowNanos())
+                .boundLostNanos(points, retained, Map.of(), getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), replacement, points, lostNanos));
     }
 
@@ -176,6 +175,10 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         return failedDataflows.stream()
                 .map(dataflow -> dataflow.getInput(getTable())
                         .selectValues(dataflow.proposeGeneration().recovery().readPositions()));
+    }
+
+    private long getNowNanos() {
+        return context.control().raiseToWorkerClock(context.getNowNanos());
     }
 
     private String getTable() {

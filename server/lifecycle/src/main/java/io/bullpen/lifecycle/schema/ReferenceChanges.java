@@ -7,6 +7,7 @@ import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -68,8 +69,10 @@ public final class ReferenceChanges {
                 .map(query -> CatalogLookup.getDataflow(catalog, query))
                 .distinct()
                 .toList();
-        if (dataflows.stream()
-                .anyMatch(dataflow -> lastNanos <= status.findPublishedNanos(dataflow) + MAX_DEFERRAL_NANOS)) {
+        long gapEndNanos = findAwaitedGapEndNanos(catalog, status, entry.table().name());
+        if (gapEndNanos <= lastNanos
+                && dataflows.stream()
+                        .anyMatch(dataflow -> lastNanos <= status.findPublishedNanos(dataflow) + MAX_DEFERRAL_NANOS)) {
             return CompletableFuture.completedFuture(lastNanos);
         }
         return Futures.collectAll(dataflows.stream()
@@ -80,7 +83,19 @@ public final class ReferenceChanges {
                                 // A source that cannot be read may have records of any time.
                                 .exceptionally(_ -> Long.MAX_VALUE))
                         .toList())
-                .thenApply(latestTimes -> Math.min(lastNanos, Collections.max(latestTimes)));
+                .thenApply(latestTimes -> Math.min(Math.max(lastNanos, gapEndNanos), Collections.max(latestTimes)));
+    }
+
+    /** Until a resumed reader has passed its gap, its dataflow's cut does not cover the results from before that gap. */
+    private static long findAwaitedGapEndNanos(Catalog catalog, ClusterStatus status, String table) {
+        return listReaders(catalog, table).stream()
+                .flatMapToLong(reader -> catalog.gaps().stream()
+                        .filter(gap ->
+                                gap.resultOffsets().containsKey(reader.query().id()))
+                        .mapToLong(SourceGap::endNanos)
+                        .filter(endNanos ->
+                                endNanos >= status.findPublishedNanos(CatalogLookup.getDataflow(catalog, reader))))
+                .reduce(Long.MIN_VALUE, Math::max);
     }
 
     /** A replaced or dropped version whose dataflow has passed its end has joined the table up to that end, however far the dataflow has come. */

@@ -2,16 +2,12 @@ package io.bullpen.lifecycle.source;
 
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.plan.table.StreamTable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

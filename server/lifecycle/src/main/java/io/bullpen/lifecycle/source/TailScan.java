@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.source;
 
-import java.util.Objects;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
@@ -10,6 +9,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -39,7 +39,8 @@ final class TailScan {
     /** Returns true if the scans have accepted a time that {@code bound} rejects. */
     boolean hasAcceptedBeyond(ArrivalBound bound) {
         return bound.partition() < partitions.size()
-                && getPartition(bound.partition()).getMaxAcceptedNanos() > bound.timeNanos() + Objects.requireNonNull(table.maxFutureSkewNanos());
+                && getPartition(bound.partition()).getMaxAcceptedNanos()
+                        > bound.timeNanos() + Objects.requireNonNull(table.maxFutureSkewNanos());
     }
 
     /** Scans the last records of {@code offsets}. */

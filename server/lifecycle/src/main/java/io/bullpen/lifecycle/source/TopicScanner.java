@@ -129,7 +129,8 @@ final class TopicScanner {
 
     private CompletableFuture<Void> resolveSchemas(int partition, FetchedRecords fetched) {
         return new RegistryClient(registry, stream.table(), stream.table().format())
-                .resolveSchemas(classifier.getHistory(),
+                .resolveSchemas(
+                        classifier.getHistory(),
                         classifier
                                 .collectUnknownSchemaIds(partition, fetched.records())
                                 .ids(),

@@ -1,13 +1,14 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.TimeUnit;
+
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.sql.ValueText;
 import java.util.Arrays;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import io.bullpen.environment.log.LogPartition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries with a past start on a topic that was once compacted. */
 class CompactedStartTest extends ClusterFixture {

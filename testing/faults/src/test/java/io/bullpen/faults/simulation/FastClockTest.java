@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
@@ -306,7 +306,9 @@ class FastClockTest extends ClusterFixture {
         List<ArrivalBound> bounds = LongStream.range(0, ArrivalBounds.MAX_COUNT + 20)
                 .mapToObj(offset -> new ArrivalBound(0, new OffsetRange(offset, offset + 1), 0))
                 .toList();
-        simulator.awaitResult(cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds("events", bounds))));
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds("events", bounds))));
 
         assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(ArrivalBounds.MAX_COUNT);
         assertThatThrownBy(() -> execute("CREATE QUERY history WITH ('start' = '2027-01-08 00:00:00') AS " + TOTALS))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,84 @@ class GapEndTest extends ClusterFixture {
         simulator.awaitResult(client.deleteRecords(DAMAGED_PARTITION, lostEndOffset));
 
         assertResultsAreCompleteAfterGap();
+    }
+
+    @Test
+    void resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry() {
+        log.useCreateTime("events");
+        runAndStopNodes();
+        runFeed(300_000);
+        log.declareRetention("events", 240_000);
+        expireEvents(500);
+        long backlogMillis = eventTimesMillis.getLast() - 120_000;
+
+        assertResultsAreCompleteAfterGap();
+        assertThat(readResults("names")).contains("{\"name\":\"%d\"}".formatted(backlogMillis));
+    }
+
+    @Test
+    void resumesAboveDeletedRecordsThatPrecedeABurstBeyondTheRetention() {
+        log.useCreateTime("events");
+        runAndStopNodes();
+        runFeed(200_000);
+        long lostEndOffset = log.listOffsets("events").get(1).end();
+        long lateMillis = simulator.getEpochMillis() - 7_200_000;
+        ByteSlice row = ByteSlice.ofUtf8("{\"event_time\":%d}".formatted(lateMillis));
+        IntStream.range(0, 200).forEach(_ -> log.appendRecord(DAMAGED_PARTITION, lateMillis, null, row, Map.of()));
+        runFeed(100_000);
+        log.declareRetention("events", 3_600_000);
+        simulator.awaitResult(client.deleteRecords(DAMAGED_PARTITION, lostEndOffset));
+
+        assertResultsAreCompleteAfterGap();
+    }
+
+    @Test
+    void endsTheGapBeforeTheStartThatAnotherDataflowAwaits() {
+        startClusterWithoutQuery("off");
+        runFeed(1000);
+        // A start that is not in the coordinator's future becomes that of the dataflow.
+        cluster.getProcess("coordinator").setClockErrorMillis(7_200_000);
+        execute("CREATE QUERY scheduled WITH ('start' = '2027-01-08 01:00:00') AS " + TOTALS);
+        cluster.getProcess("coordinator").setClockErrorMillis(0);
+        execute("CREATE QUERY names AS SELECT name FROM events");
+        runFeed(5000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        runFeed(10_000);
+        expireEvents(100);
+
+        assertResultsAreCompleteAfterGap();
+        assertThat(readResults("scheduled")).isEmpty();
+    }
+
+    @Test
+    void keepsTheReferenceHistoryOfPublishedResults() {
+        startClusterWithoutQuery("off");
+        execute("CREATE TABLE revisions (name VARCHAR PRIMARY KEY, revision VARCHAR)");
+        setRevision("r0");
+        execute("CREATE QUERY joined AS SELECT revision FROM events JOIN revisions USING (name)");
+        runFeed(5000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        runFeed(10_000);
+        expireEvents(100);
+        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(20_000);
+
+        execute("ALTER TABLE events RESUME AFTER GAP");
+        setRevision("r1");
+
+        assertThat(getCatalog()
+                        .references()
+                        .get("revisions")
+                        .changes()
+                        .getLast()
+                        .timeNanos())
+                .isGreaterThan(TimeUnit.MILLISECONDS.toNanos(eventTimesMillis.getLast()));
+    }
+
+    private void setRevision(String revision) {
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", revision)));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("revisions", _ -> edit, SimulatedCluster.USER, _ -> {})));
     }
 
     private void runAndStopNodes() {

@@ -384,7 +384,8 @@ class RetentionTest extends ClusterFixture {
         IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
         log.enforceRetention("events", WEEK_MILLIS, 1L << 30);
 
-        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 20_000)).isTrue();
+        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 20_000))
+                .isTrue();
     }
 
     @Test

@@ -128,11 +128,15 @@ class SchemaEvolutionTest extends ClusterFixture {
     @ExpectedFailure(bug = "F54", message = "registry requests")
     void sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing() {
         registry.filterListing(_ -> false);
-        sendsFewerRequestsThanThereAreUnframedRecords();
+        assertFewerRequestsThanUnframedRecords();
     }
 
     @Test
     void sendsFewerRequestsThanThereAreUnframedRecords() {
+        assertFewerRequestsThanUnframedRecords();
+    }
+
+    private void assertFewerRequestsThanUnframedRecords() {
         List<Integer> requestedIds = new ArrayList<>();
         registry.hideIds(requestedIds::add);
 
