@@ -1,5 +1,9 @@
 package io.bullpen.session;
 
+import java.util.stream.LongStream;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.environment.log.LogPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -267,6 +271,23 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
         assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 2_001, toNanos(-200)));
     }
 
+    /** Each Kafka timestamp is the event time, so the timestamps of late records bound no earlier record. */
+    @Test
+    void latestFindsTheWatermarkBeforeLateRecordsWithOldTimestamps() throws Exception {
+        topics.ensureTopic("trades", 4096);
+        topics.useCreateTime("trades");
+        LongStream.concat(LongStream.of(0), LongStream.range(-90_000, -88_000))
+                .forEach(timeMillis -> appendStampedTrade(timeMillis, timeMillis));
+        simulator.runFor(120_000);
+        appendStampedTrade(-80_000, 120_000);
+        for (int index = 0; index < 2_000; index++) {
+            appendStampedTrade(120_000, 120_000);
+        }
+
+        createQuery("q", "latest");
+        assertThat(getDataflow("q").startPoints()).contains(new SourcePoint(0, 2_001, toNanos(-200)));
+    }
+
     @Test
     void validatesLimitsAndResumeOptions() throws Exception {
         execute(
@@ -311,5 +332,14 @@ CREATE QUERY IF NOT EXISTS d WITH ('start' = 'earliest') AS SELECT symbol FROM t
 
     private void setEarliestCut(String queryName, long relativeMillis) {
         control.earliestCutsByDataflow.put(getQuery(queryName).dataflowId(), toNanos(relativeMillis));
+    }
+
+    private void appendStampedTrade(long eventMillis, long createTimeMillis) {
+        topics.appendRecord(
+                new LogPartition("trades", 0),
+                Simulator.START_EPOCH_MILLIS + createTimeMillis,
+                null,
+                ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(Simulator.START_EPOCH_MILLIS + eventMillis)),
+                Map.of());
     }
 }

@@ -84,6 +84,13 @@ final class PartitionTail {
         return skippedCapNanos <= watermark.getNanos() + table.latenessNanos();
     }
 
+    /** Corrects {@link #isExact} for decreasing log timestamps, given the first offset with {@link #computeMinRaisingMillis}. */
+    void setFirstRaisingOffset(long offset) {
+        if (!hasScannedFrom(offset)) {
+            skippedCapNanos = Long.MAX_VALUE;
+        }
+    }
+
     boolean hasScannedFrom(long offset) {
         return skippedEndOffset <= offset;
     }

@@ -92,7 +92,7 @@ final class TailScan {
      * one. Does nothing if those are too many records.
      */
     CompletableFuture<Void> completeWatermarks(Catalog catalog, long nowNanos, List<OffsetRange> offsets) {
-        if (partitions.stream().allMatch(PartitionTail::isExact)) {
+        if (partitions.stream().allMatch(partition -> partition.hasScannedFrom(0))) {
             return CompletableFuture.allOf();
         }
         return log.findOffsets(
@@ -102,6 +102,9 @@ final class TailScan {
                                 .toList())
                 .thenComposeAsync(
                         firstOffsets -> {
+                            for (int index = 0; index < offsets.size(); index++) {
+                                partitions.get(index).setFirstRaisingOffset(firstOffsets.get(index));
+                            }
                             List<OffsetRange> ranges = new ArrayList<>(offsets);
                             List<Integer> indexes = IntStream.range(0, offsets.size())
                                     .filter(index -> !partitions.get(index).isExact())
