@@ -20,6 +20,6 @@ Refusing the statement would leave no way to `RESUME` a query whose replacement 
 **Other places checked.** `RandomSuccessionTest` applies seeded replacements, resets, suspensions, failures and idle periods to unions and joins. It checks
 against the source alone that each row has one result per branch. Reading the other cuts found F19a and the pending reset of F20.
 
-**Cost.** The old definition can run for up to one more window, under the new limits. If it exceeds them, the query is suspended again, and needs a higher limit until the switch.
+**Cost.** The old definition can run for up to one more window; see [F19c](F19c-deferred-switch-suspended-again.md) for its limits.
 
 **Script.** It passes after the fix.

@@ -11,7 +11,7 @@
 **Fix.** A successor stores the `ResultRouting` of its predecessor, which also decides the writer tasks. Versions of 0.2.0 keep the routing of their own plans.
 
 **Other places checked.** Exchanging the streams of a join changed the writers, which the stored routing prevents. Keys of different types can have
-equal record keys and different hashes, so that change is refused for a topic with several partitions (`refusesAKeyTypeWithAnotherHash`).
+equal record keys and different hashes, which [N29](N29-other-key-column-refused.md) handles.
 
 **Cost.** One more stored component. A successor's rows may change task on their way to the writer.
 

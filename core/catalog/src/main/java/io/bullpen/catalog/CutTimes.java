@@ -1,5 +1,7 @@
 package io.bullpen.catalog;
 
+import java.util.Collections;
+import java.util.Set;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Window;
@@ -50,6 +52,10 @@ public final class CutTimes {
         if (!newWindows.isEmpty()
                 && newPlan.listNodes(StreamJoinNode.class).stream().anyMatch(CutTimes::pairsRowsOfDifferentTimes)) {
             leadNanos = Math.max(leadNanos, WindowStarts.boundLeadNanos(newPlan.root()));
+        }
+        if (lengthensDelay(old.query().plan(), newPlan) && canContinueLeftRows(old.query().plan(), newPlan)) {
+            // The old version has the results of all earlier left rows.
+            leadNanos = ResultTiming.listDelayNanos(old.query().plan().root()).getFirst();
         }
         long switchNanos = findWindowBoundary(old, newPlan, earliestStartNanos + leadNanos);
         return new Replacement(switchNanos - leadNanos, switchNanos);
@@ -104,6 +110,27 @@ public final class CutTimes {
     public static boolean haveEqualDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
         return oldPlan.root().getDelayNanos() == newPlan.root().getDelayNanos()
                 && haveMatchingBranches(oldPlan, newPlan, ResultTiming::listDelayNanos);
+    }
+
+    /** Returns true if no start of {@code newPlan} with empty state both fills its first results and repeats no left row. */
+    public static boolean repeatsLeftRows(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return lengthensDelay(oldPlan, newPlan) && !canContinueLeftRows(oldPlan, newPlan);
+    }
+
+    /** Returns true if a branch of {@code newPlan} may continue one of {@code oldPlan} that has a shorter join delay. */
+    public static boolean lengthensDelay(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        List<Long> oldDelays = ResultTiming.listDelayNanos(oldPlan.root());
+        List<Long> newDelays = ResultTiming.listDelayNanos(newPlan.root());
+        return oldDelays.size() == newDelays.size()
+                ? IntStream.range(0, oldDelays.size()).anyMatch(index -> newDelays.get(index) > oldDelays.get(index))
+                : !haveMatchingBranches(oldPlan, newPlan, ResultTiming::listDelayNanos)
+                        && Collections.max(newDelays) > Collections.min(oldDelays);
+    }
+
+    /** Returns true if all branches of {@code oldPlan} end at one left row, and {@code newPlan} can begin at any. */
+    private static boolean canContinueLeftRows(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return Set.copyOf(ResultTiming.listDelayNanos(oldPlan.root())).size() == 1
+                && listBranches(newPlan).stream().allMatch(branch -> branch.windows().isEmpty());
     }
 
     /** Is {@link #haveEqualDelays} for the gaps of sessions. Sessions of some keys are open at any time, so no boundary helps. */

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 
 /**
  * Replaces a suspended query whose output the new definition cannot continue from the suspension. One transaction adds a
- * dataflow with two versions: the old definition until the switch, and the new one. Both have the new one's limits.
+ * dataflow with two versions: the old definition until the switch, and the new one.
  *
  * @param successor has the output from the switch
  * @param startNanos the time of the first row that {@code successor} needs
@@ -64,9 +65,19 @@ record DeferredSwitch(ChangeContext context, QueryEntry suspended, QueryVersion 
     private List<CatalogChange> listChanges(DataflowEntry dataflow, QueryEntry resumed) {
         List<CatalogChange> changes = new ArrayList<>(successor.predecessorChanges());
         changes.add(dataflow);
-        changes.add(resumed.withDefinition(resumed.sql(), resumed.options(), successor.limits())
+        changes.add(resumed.withDefinition(resumed.sql(), resumed.options(), removeExplicitLimits(successor.limits()))
                 .withEnd(successor.predecessorEndNanos(), null));
         changes.add(successor.toEntry(resumed.query().id() + 1, dataflow, startNanos, List.of()));
         return changes;
+    }
+
+    /**
+     * The old definition has exceeded its limits, and the new ones were not chosen for it. The switch bounds its time, and
+     * the capacity of the workers still bounds its state.
+     */
+    private static QueryLimits removeExplicitLimits(QueryLimits limits) {
+        return new QueryLimits(
+                limits.maxStateBytes() == null ? null : Long.MAX_VALUE,
+                limits.maxOutputRate() == null ? null : Long.MAX_VALUE);
     }
 }

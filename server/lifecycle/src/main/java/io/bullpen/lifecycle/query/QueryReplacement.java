@@ -49,6 +49,9 @@ final class QueryReplacement {
         }
         ChangeContext recording = context.withHistory(Action.REPLACE, ObjectKind.QUERY, draft.name(), draft.sql());
         boolean discardsState = draft.options().discardsState();
+        if (discardsState && !writer.hasRecordedEnd()) {
+            checkResetDelays(context, writer.query().plan(), draft.plan());
+        }
         if (!discardsState
                 && old.suspension() == null
                 && draft.plan().equals(old.query().plan())
@@ -104,7 +107,6 @@ final class QueryReplacement {
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
         checkDelays(old, draft);
-        checkKeyTypes(old.query(), draft);
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
         checkUnchanged(
@@ -140,6 +142,21 @@ final class QueryReplacement {
         }
     }
 
+    private static void checkResetDelays(ChangeContext context, LogicalPlan oldPlan, LogicalPlan newPlan) {
+        if (CutTimes.repeatsLeftRows(oldPlan, newPlan)) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    ("a replacement with windows or different join delays cannot lengthen the delay from %s to %s, because"
+                            + " rows would be repeated; create the new definition under another name")
+                            .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
+        }
+        if (CutTimes.lengthensDelay(/* oldPlan= */ newPlan, /* newPlan= */ oldPlan)) {
+            context.notices().accept(
+                    "the join delay falls from %s to %s, so 'state' = 'empty' discards the waiting left rows within the difference"
+                            .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
+        }
+    }
+
     /** Returns what determines the ends of each node's sessions, besides the gap. */
     private static Set<List<?>> collectSessionInputs(LogicalPlan plan) {
         Set<List<?>> inputs = new HashSet<>();
@@ -157,15 +174,6 @@ final class QueryReplacement {
         return Stream.concat(
                 node instanceof FilterNode filter ? Stream.of(filter.predicate()) : Stream.empty(),
                 node.getInputs().stream().flatMap(QueryReplacement::streamPredicates));
-    }
-
-    /** Keys of different types can have equal record keys but different hashes, and so be in two partitions. */
-    private static void checkKeyTypes(StandingQuery old, QueryDraft draft) {
-        if (old.partitionCount() > 1) {
-            List<TypeKind> oldKinds = ResultKeys.listHashedKinds(old);
-            List<TypeKind> newKinds = ResultKeys.listHashedKinds(draft.toQuery(old.id(), old.startNanos()));
-            checkUnchanged("result key types", oldKinds, oldKinds.size() == newKinds.size() ? newKinds : null);
-        }
     }
 
     private static String formatSessionGaps(LogicalPlan plan) {

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.expectation.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -276,6 +277,49 @@ class QuerySuccessionTest extends SuccessionFixture {
                 .toList();
 
         assertThat(plans.getFirst().isEquivalentTo(plans.getLast())).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void repeatsNoRowWhenAResetLengthensTheJoinDelay(int oldDelaySeconds) {
+        execute("CREATE QUERY actual AS " + formatMarkouts(oldDelaySeconds));
+        runFeed(5000);
+
+        resetQuery(formatMarkouts(5));
+
+        assertEachRowHasOneResult(1);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K47c", message = "the index of the first source row")
+    void omitsNoRowWhenAResetShortensTheJoinDelay() {
+        execute("CREATE QUERY actual AS " + formatMarkouts(5));
+        runFeed(8000);
+
+        resetQuery(formatMarkouts(2));
+
+        assertEachRowHasOneResult(1);
+    }
+
+    @Test
+    void refusesAResetWhoseLongerJoinDelayWouldRepeatRows() {
+        execute("CREATE QUERY actual AS " + formatMarkouts(3, 10));
+        runFeed(3000);
+
+        assertThatThrownBy(() -> resetQuery(formatMarkouts(5, 10))).hasMessageContaining("would be repeated");
+
+        assertEachRowHasOneResult(2);
+    }
+
+    @Test
+    void reachesADeferredSwitchAlthoughTheOldDefinitionExceedsTheLimits() {
+        execute("CREATE QUERY actual WITH ('max-output-rate' = '2') AS " + formatUnion(ROWS));
+        runFeedUntilSuspended();
+        runFeed(3000);
+
+        executeWithRetries("CREATE OR REPLACE QUERY actual AS " + formatUnion(formatBars(20)));
+
+        assertEachRowHasOneResult(1);
     }
 
     private static String formatMarkouts(int... delaySeconds) {

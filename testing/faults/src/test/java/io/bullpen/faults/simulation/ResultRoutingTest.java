@@ -1,11 +1,13 @@
 package io.bullpen.faults.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -55,17 +57,47 @@ class ResultRoutingTest extends ClusterFixture {
                 .anyMatch(row -> row.contains("replaced"));
     }
 
-    @Test
-    void refusesAKeyTypeWithAnotherHash() {
-        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + BARS.formatted("CHAR_LENGTH(name)", "keyed"));
+    /** Both expressions give the same record keys for {@code $n}, which is the number in {@code name}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            $n; CAST($n AS VARCHAR)
+            $n; CAST($n AS DECIMAL(30, 0))
+            CAST($n AS DECIMAL(5, 2)); CAST($n AS DECIMAL(30, 2))
+            CAST($n AS DECIMAL(5, 2)); CAST($n AS VARCHAR) || '.00'
+            CAST($n AS DOUBLE); CAST($n AS VARCHAR) || '.0'
+            $n > 9; CASE WHEN $n > 9 THEN 'true' ELSE 'false' END
+            CAST('20' || CAST(10 + $n AS VARCHAR) || '-01-02' AS DATE); '20' || CAST(10 + $n AS VARCHAR) || '-01-02'
+            CAST('20' || CAST(10 + $n AS VARCHAR) || '-01-02' AS TIMESTAMP(3)); '20' || CAST(10 + $n AS VARCHAR) || '-01-02T00:00:00.000Z'
+            """)
+    void keepsEachRecordKeyInItsPartitionWhenItsTypeChanges(String firstKey, String secondKey) {
+        List<String> definitions = Stream.of(firstKey, secondKey)
+                .map(key -> BARS.formatted(key.replace("$n", "NULLIF(CAST(SUBSTRING(name FROM 2) AS INT), 0)"), "keyed"))
+                .toList();
+        execute("CREATE QUERY forward WITH ('partitions' = '3') AS " + definitions.getFirst());
+        execute("CREATE QUERY backward WITH ('partitions' = '3') AS " + definitions.getLast());
+        runKeyedFeed();
 
-        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY bars AS "
-                        + BARS.formatted("CAST(CHAR_LENGTH(name) AS VARCHAR)", "keyed")))
-                .hasMessageContaining("cannot change the result key types");
+        execute("CREATE OR REPLACE QUERY forward AS " + definitions.getLast().replace("total", "replaced"));
+        execute("CREATE OR REPLACE QUERY backward AS " + definitions.getFirst().replace("total", "replaced"));
+        runKeyedFeed();
+
+        assertOutputEqualsReference();
+        assertThat(readResults("forward")).anyMatch(row -> row.contains("replaced"));
+        assertThat(Set.copyOf(readRecords("bullpen.results.forward", record -> record.getKey().decodeUtf8())))
+                .hasSize(firstKey.contains(">") ? 3 : 20);
     }
 
     @Test
-    @ExpectedFailure(bug = "N29", message = "cannot change the result key types")
+    void spreadsKeysThatTheFirstKeyTypeCannotHold() {
+        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + BARS.formatted("CHAR_LENGTH(name)", "keyed"));
+        execute("CREATE OR REPLACE QUERY bars AS " + PLAIN);
+        runKeyedFeed();
+
+        assertOutputEqualsReference();
+        assertThat(log.listOffsets("bullpen.results.bars")).allMatch(offsets -> offsets.end() > 10);
+    }
+
+    @Test
     void acceptsAReplacementThatReordersItsKeyColumns() {
         String counts = "SELECT name, CHAR_LENGTH(name) AS name_length, COUNT(*) AS row_count"
                 + " FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)"

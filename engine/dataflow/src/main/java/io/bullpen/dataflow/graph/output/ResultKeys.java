@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph.output;
 
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.data.TypeKind;
 import io.bullpen.dataflow.graph.edge.ColumnLineage;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -32,7 +33,7 @@ public final class ResultKeys {
     static ResultRouting findRouting(PhysicalOperator.Output output, ColumnLineage lineage) {
         ResultRouting inherited = output.query().inheritedRouting();
         if (inherited != null) {
-            return inherited;
+            return inherited.withKeyTypesOf(output.keys());
         }
         return new ResultRouting(
                 output.query().plan().findStream().partitioning(),
@@ -40,16 +41,8 @@ public final class ResultKeys {
                         .filter(index -> lineage.partitionColumns()
                                 .contains(output.keys().get(index)))
                         .findFirst()
-                        .orElse(-1));
-    }
-
-    /** Returns the type of each part of the key. INT counts as BIGINT, because equal values of them have equal hashes. */
-    public static List<TypeKind> listHashedKinds(StandingQuery query) {
-        var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
-        return output.keys().stream()
-                .map(key -> key.type().kind())
-                .map(kind -> kind == TypeKind.INT ? TypeKind.BIGINT : kind)
-                .toList();
+                        .orElse(-1),
+ output.keys().stream().map(Expression::type).toList());
     }
 
     private static List<PhysicalNode> listNodes(StandingQuery query) {

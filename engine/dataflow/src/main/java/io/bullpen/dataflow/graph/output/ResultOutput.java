@@ -25,8 +25,7 @@ public final class ResultOutput implements BatchConsumer {
     private final ErrorFreeSelector errorFreeRows;
     private final ResultSizeLimit sizeLimit;
     private final RowErrorListener errorListener;
-    private final BoundColumns routingKeys;
-    private final Router router;
+    private final ResultRouter router;
     private final RowEncoder encoder;
     private final OutputBuffers buffers;
     private final SharedPrefixes.@Nullable View shared;
@@ -47,9 +46,7 @@ public final class ResultOutput implements BatchConsumer {
         columns = new BoundColumns(plan.columns(), input.getScope());
         errorFreeRows = new ErrorFreeSelector(plan.columns(), input.getScope(), errorListener);
         sizeLimit = new ResultSizeLimit(plan, input.getScope());
-        Routing routing = ResultKeys.findRouting(plan, input.getLineage()).toRouting(plan.keys());
-        routingKeys = new BoundColumns(routing.keys(), input.getScope());
-        router = sharing.getRouter(routing);
+        router = new ResultRouter(plan, input, sharing);
         encoder = sharing.getEncoder(plan);
         partitionBuffer = input.getScope().getBorrower().bindIndexArray();
     }
@@ -81,7 +78,7 @@ public final class ResultOutput implements BatchConsumer {
             return null;
         }
         int[] partitions = partitionBuffer.get();
-        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
+        int[] keyGroups = router.computeKeyGroups(rowCount);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             partitions[row] = KeyGroups.getOwner(keyGroups[row], partitionCount);
