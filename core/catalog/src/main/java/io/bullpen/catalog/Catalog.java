@@ -3,6 +3,7 @@ package io.bullpen.catalog;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.ReferenceTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -148,6 +149,11 @@ public record Catalog(
     /** Returns the stream called {@code name}, which must exist. */
     public StreamEntry getStream(String name) {
         return Objects.requireNonNull(streams.get(name), name);
+    }
+
+    /** Returns the entry of a {@code table} that a plan joins, also if that has been dropped. */
+    public ReferenceEntry getReference(ReferenceTable table) {
+        return Objects.requireNonNull(references.get(table.name()), table.name());
     }
 
     public List<StreamEntry> listStreams(DataflowEntry dataflow) {

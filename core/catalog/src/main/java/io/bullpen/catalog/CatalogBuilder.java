@@ -1,11 +1,13 @@
 package io.bullpen.catalog;
 
 import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +107,7 @@ final class CatalogBuilder {
             }
             case CatalogChange.RemoveTable(String table) -> {
                 streams.remove(table);
-                references.remove(table);
+                Optional.ofNullable(references.remove(table)).ifPresent(this::retainForReplacedQueries);
                 gaps.removeIf(gap -> gap.table().equals(table));
             }
             case CatalogChange.TakeSnapshot _ -> {}
@@ -118,7 +120,24 @@ final class CatalogBuilder {
         }
     }
 
+    /** The reference executor needs the rows of {@code removed} for the results of the replaced versions that joined it. */
+    private void retainForReplacedQueries(ReferenceEntry removed) {
+        String name = removed.table().name();
+        ReferenceTable dropped = removed.table().markDropped(previous.version());
+        references.put(dropped.name(), new ReferenceEntry(dropped, removed.changes()));
+        queries.replaceAll((_, entry) -> entry.query().plan().readsTable(name)
+                ? entry.withQuery(entry.query().withPlan(entry.query().plan().replaceReference(name, dropped)))
+                : entry);
+    }
+
     Catalog buildCatalog() {
+        references
+                .values()
+                .removeIf(entry -> entry.table().wasDropped()
+                        && queries.values().stream()
+                                .noneMatch(query -> query.query()
+                                        .plan()
+                                        .readsTable(entry.table().name())));
         failures.removeIf(failure ->
                 queries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
         return new Catalog(

@@ -2,6 +2,7 @@ package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
@@ -100,7 +101,7 @@ public sealed interface CatalogChange
     @Stored("RemoveUser")
     record RemoveUser(@Stored("name") String name) implements CatalogChange {}
 
-    /** Removes a table that no query reads. */
+    /** Removes a table that no query will read again. See {@link ReferenceTable#markDropped}. */
     @Stored("RemoveTable")
     record RemoveTable(@Stored("table") String table) implements CatalogChange {}
 

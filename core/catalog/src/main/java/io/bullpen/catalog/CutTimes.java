@@ -1,7 +1,5 @@
 package io.bullpen.catalog;
 
-import java.util.Collections;
-import java.util.Set;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Window;
@@ -13,7 +11,9 @@ import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.plan.logical.ResultTiming.DelayedWindow;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.WindowStarts;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -53,7 +53,8 @@ public final class CutTimes {
                 && newPlan.listNodes(StreamJoinNode.class).stream().anyMatch(CutTimes::pairsRowsOfDifferentTimes)) {
             leadNanos = Math.max(leadNanos, WindowStarts.boundLeadNanos(newPlan.root()));
         }
-        if (lengthensDelay(old.query().plan(), newPlan) && canContinueLeftRows(old.query().plan(), newPlan)) {
+        if (lengthensDelay(old.query().plan(), newPlan)
+                && canContinueLeftRows(old.query().plan(), newPlan)) {
             // The old version has the results of all earlier left rows.
             leadNanos = ResultTiming.listDelayNanos(old.query().plan().root()).getFirst();
         }
@@ -130,7 +131,8 @@ public final class CutTimes {
     /** Returns true if all branches of {@code oldPlan} end at one left row, and {@code newPlan} can begin at any. */
     private static boolean canContinueLeftRows(LogicalPlan oldPlan, LogicalPlan newPlan) {
         return Set.copyOf(ResultTiming.listDelayNanos(oldPlan.root())).size() == 1
-                && listBranches(newPlan).stream().allMatch(branch -> branch.windows().isEmpty());
+                && listBranches(newPlan).stream()
+                        .allMatch(branch -> branch.windows().isEmpty());
     }
 
     /** Is {@link #haveEqualDelays} for the gaps of sessions. Sessions of some keys are open at any time, so no boundary helps. */

@@ -2,6 +2,7 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
@@ -48,7 +49,7 @@ final class FixedCluster implements ClusterControl {
     }
 
     @Override
-    public void deferNewDataflows(CompletableFuture<?> creation) {}
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {}
 
     @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {

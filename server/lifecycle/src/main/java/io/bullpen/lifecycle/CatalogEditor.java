@@ -4,8 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.environment.Scope;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.query.GapResumption;
 import io.bullpen.lifecycle.query.OutputTopics;
@@ -22,27 +23,30 @@ import io.bullpen.lifecycle.schema.UserChanges;
 import io.bullpen.lifecycle.schema.WatermarkChanges;
 import io.bullpen.lifecycle.source.StreamSampler;
 import io.bullpen.lifecycle.source.StreamTail;
-import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.lifecycle.transaction.StatementQueue;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.OnExisting;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Executes the statements that change the catalog. Any thread may call it, and {@code notices} may be called on any
- * thread. A statement has several steps, such as creating a topic and then recording its query, so statements run one
- * at a time in the order of the calls.
+ * thread. A statement has several steps, such as creating a topic and then recording its query, so a
+ * {@link StatementQueue} orders them.
  */
 public final class CatalogEditor {
     private final ClusterControl control;
@@ -52,8 +56,12 @@ public final class CatalogEditor {
     private final Executor executor;
     private final GroupChooser groups;
     private final StreamSampler sampler;
+
+    /** An attempt removes the tails that it uses until it ends, because attempts can overlap. */
     private final Map<String, CachedTail> tailsByTable;
-    private final AtomicReference<CompletableFuture<?>> lastStatement;
+
+    private final LongFunction<Executor> delayedExecutors;
+    private final StatementQueue queue;
     private final Set<String> exemptDependents;
 
     private record CachedTail(StreamTable table, String topicId, StreamTail tail) {}
@@ -66,6 +74,43 @@ public final class CatalogEditor {
             InstantSource clock,
             Executor executor,
             GroupChooser groups) {
+        this(
+                control,
+                log,
+                namespace,
+                clock,
+                executor,
+                groups,
+                delayMillis -> CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, executor));
+    }
+
+    /** Creates an editor whose timers run on {@code scheduler} too. */
+    public CatalogEditor(
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            Scheduler scheduler,
+            GroupChooser groups) {
+        this(
+                control,
+                log,
+                namespace,
+                clock,
+                scheduler,
+                groups,
+                delayMillis -> task -> scheduler.schedule(delayMillis, task));
+    }
+
+    private CatalogEditor(
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            Executor executor,
+            GroupChooser groups,
+            LongFunction<Executor> delayedExecutors) {
+        this.delayedExecutors = delayedExecutors;
         this.control = control;
         this.log = log;
         this.namespace = namespace;
@@ -73,8 +118,8 @@ public final class CatalogEditor {
         this.executor = executor;
         this.groups = groups;
         sampler = new StreamSampler(control.getStatistics(), log, clock, executor);
-        tailsByTable = new HashMap<>();
-        lastStatement = new AtomicReference<>(CompletableFuture.allOf());
+        tailsByTable = new ConcurrentHashMap<>();
+        queue = new StatementQueue(executor, delayedExecutors);
         exemptDependents = Set.of();
     }
 
@@ -87,7 +132,8 @@ public final class CatalogEditor {
         groups = base.groups;
         sampler = base.sampler;
         tailsByTable = base.tailsByTable;
-        lastStatement = base.lastStatement;
+        delayedExecutors = base.delayedExecutors;
+        queue = base.queue;
         this.exemptDependents = exemptDependents;
     }
 
@@ -111,11 +157,12 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> createTable(
             Statement.CreateTable statement, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(user, notices, context -> new TableChanges(context).createTable(statement));
+        return enqueueTableChange(
+                statement.table().name(), user, notices, context -> new TableChanges(context).createTable(statement));
     }
 
     public CompletableFuture<Catalog> dropTable(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(user, notices, context -> {
+        return enqueueTableChange(statement.name(), user, notices, context -> {
             tailsByTable.remove(statement.name());
             return new TableChanges(context).dropTable(statement);
         });
@@ -124,18 +171,31 @@ public final class CatalogEditor {
     /** Executes one or more of the first {@code statements} and returns their count, or fails and executes none. */
     public CompletableFuture<Integer> createQueries(
             List<Statement.CreateQuery> statements, SessionUser user, Consumer<String> notices) {
-        CompletableFuture<Integer> creation = enqueueStatement(user, notices, context -> {
-            if (statements.getFirst().onExisting() == OnExisting.REPLACE) {
-                user.checkOwner(context.catalog(), statements.getFirst().name());
+        Set<String> names = statements.stream()
+                .flatMap(statement -> Stream.concat(
+                        Stream.of(statement.name()),
+                        Stream.ofNullable(statement.options().findTopic())))
+                .collect(Collectors.toSet());
+        Function<ChangeContext, CompletableFuture<Integer>> creation = context -> runWithTails(
+                tails -> new QueryCreation(context, user, sampler, tails, groups).createQueries(statements));
+        return enqueueStatement(names, user, notices, context -> {
+            Statement.CreateQuery first = statements.getFirst();
+            if (first.onExisting() != OnExisting.REPLACE) {
+                return creation.apply(context);
             }
-            return new QueryCreation(context, user, sampler, this::getTail, groups).createQueries(statements);
+            user.checkOwner(context.catalog(), first.name());
+            // A registered schema stays the subject's latest, so a dry run first finds any reason for a refusal.
+            return CatalogLookup.findQuery(context.catalog(), first.name())
+                            .filter(existing -> existing.query().format().usesRegistry())
+                            .isPresent()
+                    ? creation.apply(createDryRunContext(context))
+                            .thenComposeAsync(_ -> creation.apply(context), executor)
+                    : creation.apply(context);
         });
-        control.deferNewDataflows(creation);
-        return creation;
     }
 
     public CompletableFuture<Catalog> dropQuery(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> {
+        return enqueueStatement(Set.of(statement.name()), user, notices, context -> {
             user.checkDrop(context.catalog(), statement);
             return QueryRemoval.dropQuery(context, statement);
         });
@@ -143,36 +203,51 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> resumeQuery(
             Statement.ResumeQuery statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> {
+        return enqueueStatement(Set.of(statement.name()), user, notices, context -> {
             user.checkOwner(context.catalog(), statement.name());
-            return QueryResumption.resumeQuery(context, statement, this::getTail);
+            return runWithTails(tails -> QueryResumption.resumeQuery(context, statement, tails));
         });
     }
 
     public CompletableFuture<Catalog> createDefinition(
             Statement.CreateDefinition statement, SessionUser user, Consumer<String> notices) {
         return enqueueStatement(
-                user, notices, context -> new DefinitionChanges(context, user).createDefinition(statement));
+                Set.of(statement.name()),
+                user,
+                notices,
+                context -> new DefinitionChanges(context, user).createDefinition(statement));
     }
 
     public CompletableFuture<Catalog> dropDefinition(
             Statement.Drop statement, SessionUser user, Consumer<String> notices) {
         return enqueueStatement(
-                user, notices, context -> new DefinitionChanges(context, user).dropDefinition(statement));
+                Set.of(statement.name()),
+                user,
+                notices,
+                context -> new DefinitionChanges(context, user).dropDefinition(statement));
     }
 
     public CompletableFuture<Catalog> createUser(
             Statement.CreateUser statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> new UserChanges(context, user).createUser(statement));
+        return enqueueStatement(
+                Set.of(statement.name()),
+                user,
+                notices,
+                context -> new UserChanges(context, user).createUser(statement));
     }
 
     public CompletableFuture<Catalog> alterUser(
             Statement.AlterUser statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> new UserChanges(context, user).alterUser(statement));
+        return enqueueStatement(
+                Set.of(statement.name()),
+                user,
+                notices,
+                context -> new UserChanges(context, user).alterUser(statement));
     }
 
     public CompletableFuture<Catalog> dropUser(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
-        return enqueueStatement(user, notices, context -> new UserChanges(context, user).dropUser(statement));
+        return enqueueStatement(
+                Set.of(statement.name()), user, notices, context -> new UserChanges(context, user).dropUser(statement));
     }
 
     /**
@@ -181,7 +256,7 @@ public final class CatalogEditor {
      * @param isOwner true if the object was a query of {@code user}
      */
     public CompletableFuture<Void> purgeTopics(Statement.Drop statement, SessionUser user, boolean isOwner) {
-        return enqueueStatement(user, _ -> {}, context -> {
+        return enqueueStatement(Set.of(statement.name()), user, _ -> {}, context -> {
             if (!isOwner) {
                 user.checkAdministrator(
                         context.catalog(), "purge " + statement.kind().formatName(statement.name()));
@@ -192,82 +267,106 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> addColumn(
             Statement.AddColumn statement, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(user, notices, context -> ColumnChanges.addColumn(context, statement));
+        return enqueueTableChange(
+                statement.table(), user, notices, context -> ColumnChanges.addColumn(context, statement));
     }
 
     public CompletableFuture<Catalog> setTableOptions(Statement.SetTableOptions statement, SessionUser user) {
-        return enqueueTableChange(user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
+        return enqueueTableChange(
+                statement.table(), user, _ -> {}, context -> new TableChanges(context).setOptions(statement));
     }
 
     public CompletableFuture<Catalog> advanceWatermark(
             Statement.AdvanceWatermark statement, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
+        return enqueueTableChange(
+                statement.table(), user, notices, context -> WatermarkChanges.advanceWatermark(context, statement));
     }
 
     public CompletableFuture<Catalog> resumeAfterGap(
             Statement.ResumeAfterGap statement, SessionUser user, Consumer<String> notices) {
         return enqueueTableChange(
-                user, notices, context -> new GapResumption(context, statement.table()).resumeQueries());
+                statement.table(),
+                user,
+                notices,
+                context -> new GapResumption(context, statement.table()).resumeQueries());
     }
 
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
     public CompletableFuture<RowEdit> editRows(
             String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
         return enqueueTableChange(
-                user, notices, context -> ReferenceChanges.editRows(context, table, editor, this::getTail));
+                table,
+                user,
+                notices,
+                context -> runWithTails(tails -> ReferenceChanges.editRows(context, table, editor, tails)));
     }
 
     private <T> CompletableFuture<T> enqueueTableChange(
-            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
-        return enqueueStatement(user, notices, context -> {
+            String table,
+            SessionUser user,
+            Consumer<String> notices,
+            Function<ChangeContext, CompletableFuture<T>> statement) {
+        return enqueueStatement(Set.of(table), user, notices, context -> {
             user.checkTablePrivilege(context.catalog());
             return statement.apply(context);
         });
     }
 
     private <T> CompletableFuture<T> enqueueStatement(
-            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
-        CompletableFuture<Void> finished = new CompletableFuture<>();
-        return lastStatement
-                .getAndSet(finished)
-                .thenComposeAsync(_ -> runStatement(user, notices, statement), executor)
-                .whenComplete((_, _) -> finished.complete(null))
-                .copy();
+            Set<String> names,
+            SessionUser user,
+            Consumer<String> notices,
+            Function<ChangeContext, CompletableFuture<T>> statement) {
+        return queue.submitStatement(names, queueEntry -> {
+            // The statements that were queued earlier may have dropped the user.
+            Catalog catalog = control.getCatalog();
+            user.checkAuthorization(catalog);
+            return statement.apply(new ChangeContext(
+                    control,
+                    log,
+                    namespace,
+                    clock,
+                    executor,
+                    catalog,
+                    notices,
+                    user.name(),
+                    exemptDependents,
+                    queueEntry,
+                    List.of()));
+        });
     }
 
-    /** Each repetition follows a merge, a suspension or the start of a side-output pass, all of which are rare. */
-    private <T> CompletableFuture<T> runStatement(
-            SessionUser user, Consumer<String> notices, Function<ChangeContext, CompletableFuture<T>> statement) {
-        // The statements that were queued earlier may have dropped the user.
-        Catalog catalog = control.getCatalog();
-        user.checkAuthorization(catalog);
-        return statement
-                .apply(new ChangeContext(
-                        control,
-                        log,
-                        namespace,
-                        clock,
-                        executor,
-                        catalog,
-                        notices,
-                        user.name(),
-                        exemptDependents,
-                        List.of()))
-                .exceptionallyComposeAsync(
-                        failure -> Scope.unwrapFailure(failure) instanceof CatalogChangedException
-                                ? runStatement(user, notices, statement)
-                                : CompletableFuture.failedFuture(failure),
-                        executor);
+    private ChangeContext createDryRunContext(ChangeContext context) {
+        ClusterControl dryRun = new DryRunControl(control);
+        return new ChangeContext(
+                dryRun,
+                control.isDryRun() ? log : new DryRunLog(log),
+                namespace,
+                clock,
+                executor,
+                dryRun.getCatalog(),
+                _ -> {},
+                context.userName(),
+                exemptDependents,
+                context.queueEntry(),
+                List.of());
     }
 
-    private StreamTail getTail(StreamEntry stream) {
-        CachedTail cached = tailsByTable.get(stream.table().name());
-        if (cached == null
-                || !cached.table().equals(stream.table())
-                || !cached.topicId().equals(stream.topicId())) {
-            cached = new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor, stream.table()));
-            tailsByTable.put(stream.table().name(), cached);
-        }
-        return cached.tail();
+    private <T> CompletableFuture<T> runWithTails(
+            Function<Function<StreamEntry, StreamTail>, CompletableFuture<T>> attempt) {
+        Map<String, CachedTail> usedTails = new ConcurrentHashMap<>();
+        return attempt.apply(stream -> usedTails
+                        .computeIfAbsent(stream.table().name(), _ -> takeTail(stream))
+                        .tail())
+                .whenComplete((_, _) -> tailsByTable.putAll(usedTails));
+    }
+
+    private CachedTail takeTail(StreamEntry stream) {
+        CachedTail cached = tailsByTable.remove(stream.table().name());
+        return cached != null
+                        && cached.table().equals(stream.table())
+                        && cached.topicId().equals(stream.topicId())
+                ? cached
+                : new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor, stream.table()));
     }
 }

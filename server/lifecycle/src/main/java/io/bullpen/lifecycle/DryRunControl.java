@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.StatisticsStore;
@@ -71,7 +72,7 @@ final class DryRunControl implements ClusterControl {
     }
 
     @Override
-    public void deferNewDataflows(CompletableFuture<?> creation) {}
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {}
 
     @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -215,7 +216,7 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
     }
 
     @Override
-    public void deferNewDataflows(CompletableFuture<?> creation) {}
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {}
 
     @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {

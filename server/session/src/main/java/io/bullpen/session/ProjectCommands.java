@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.session.project.Change;
 import io.bullpen.session.project.ChangeEffect;
@@ -52,7 +53,8 @@ record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices
         List<ChangeEffect> predicted = new ArrayList<>();
         List<ChangeEffect> performed = new ArrayList<>();
         try {
-            ProjectDiff diff = new ProjectDiff(statement, writes.getCatalog(), writes.getUser(), notices);
+            ProjectDiff diff =
+                    new ProjectDiff(statement, writes.getCatalog(), writes.getStatus(), writes.getUser(), notices);
             WriteCommands dryRun = writes.createDryRun(statement.dryRun() ? notices : _ -> {})
                     .withExemptDependents(diff.listManagedNames());
             for (Function<Catalog, List<Change>> phase : diff.listPhases()) {
@@ -67,12 +69,20 @@ record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices
                     performed);
             return performed;
         } catch (QueryException error) {
-            long changeCount = performed.stream()
-                    .filter(effect -> effect.change().action() != Change.Action.KEEP)
-                    .count();
-            throw new QueryException(
-                    error.getState(), "%s (completed changes: %d)".formatted(error.getMessage(), changeCount));
+            throw createError(error.getState(), String.valueOf(error.getMessage()), performed);
+        } catch (InterruptedException interruption) {
+            if (performed.isEmpty()) {
+                throw interruption;
+            }
+            throw createError(SqlState.STATEMENT_COMPLETION_UNKNOWN, "APPLY was canceled", performed);
         }
+    }
+
+    private static QueryException createError(SqlState state, String message, List<ChangeEffect> performed) {
+        long changeCount = performed.stream()
+                .filter(effect -> effect.change().action() != Change.Action.KEEP)
+                .count();
+        return new QueryException(state, "%s (completed changes: %d)".formatted(message, changeCount));
     }
 
     private static void executeChanges(WriteCommands target, List<Change> changes, List<ChangeEffect> effects)

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.CatalogEditor;
@@ -64,6 +65,10 @@ final class WriteCommands {
 
     Catalog getCatalog() {
         return control.getCatalog();
+    }
+
+    ClusterStatus getStatus() {
+        return control.getStatus();
     }
 
     SessionUser getUser() {
@@ -231,8 +236,14 @@ final class WriteCommands {
 
     private void purgeIfRequested(Statement.Drop statement, boolean isOwner) throws InterruptedException {
         if (statement.purge()) {
-            awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
-            awaitChange(_ -> editor.purgeTopics(statement, user, isOwner));
+            try {
+                awaitDroppedQueries(entry -> entry.query().name().equals(statement.name()));
+                awaitChange(_ -> editor.purgeTopics(statement, user, isOwner));
+            } catch (InterruptedException _) {
+                throw new QueryException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the statement was canceled after the drop and before the purge; repeat it to delete the topics");
+            }
         }
     }
 
@@ -243,8 +254,10 @@ final class WriteCommands {
     private void awaitDroppedQueries(Predicate<QueryEntry> selected) throws InterruptedException {
         waitUntil(() -> {
             Catalog catalog = control.getCatalog();
-            List<QueryEntry> entries =
-                    catalog.queries().values().stream().filter(selected).toList();
+            List<QueryEntry> entries = catalog.queries().values().stream()
+                    .filter(selected)
+                    .filter(entry -> !CatalogLookup.isSuperseded(catalog, control.getStatus(), entry))
+                    .toList();
             return entries.isEmpty() || !entries.stream().allMatch(entry -> isEnding(catalog, entry));
         });
     }
@@ -285,11 +298,15 @@ final class WriteCommands {
             throw new InterruptedException();
         }
         Queue<String> notices = new ConcurrentLinkedQueue<>();
+        CompletableFuture<T> pending = change.apply(notices::add);
         try {
-            T result = StatementFutures.awaitResult(change.apply(notices::add));
+            T result = StatementFutures.awaitResult(pending);
             changeCount.incrementAndGet();
             return result;
-        } catch (InterruptedException _) {
+        } catch (InterruptedException interruption) {
+            if (pending.cancel(false)) {
+                throw interruption;
+            }
             throw new QueryException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                     "the statement was submitted before it was canceled, and may still take effect");

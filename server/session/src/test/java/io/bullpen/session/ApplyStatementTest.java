@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.sql.SqlScript;
@@ -217,7 +216,6 @@ class ApplyStatementTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N25", message = "already exists")
     void turnsAViewIntoAQueryOfTheSameName() throws Exception {
         files.put("f.sql", "CREATE VIEW selected AS SELECT symbol FROM trades");
         applyFiles("");
@@ -225,6 +223,24 @@ class ApplyStatementTest extends SessionFixture {
         editFiles("CREATE VIEW selected", "CREATE QUERY selected");
 
         assertThat(applyFiles("PRUNE")).anyMatch(row -> row.startsWith("create|query|selected"));
+    }
+
+    @Test
+    void changesTheKindOfAnObjectThatOthersRead() throws Exception {
+        files.put("f.sql", "CREATE VIEW selected AS SELECT symbol FROM trades");
+        files.put("g.sql", "CREATE VIEW copied AS SELECT * FROM selected; CREATE QUERY reader AS SELECT * FROM copied");
+        applyFiles("");
+
+        editFiles("CREATE VIEW selected", "CREATE QUERY selected");
+        assertThatThrownBy(() -> applyFiles("")).hasMessageContaining("already exists");
+        assertThat(applyFiles("PRUNE")).hasSize(2);
+        editFiles("CREATE QUERY selected", "CREATE VIEW selected");
+        assertThat(applyFiles("PRUNE")).hasSize(2);
+        files.remove("g.sql");
+        files.put("f.sql", "CREATE TABLE selected (symbol VARCHAR PRIMARY KEY)");
+        assertThat(applyFiles("PRUNE")).anyMatch(row -> row.startsWith("create|table|selected"));
+
+        assertThat(applyFiles("PRUNE")).isEmpty();
     }
 
     /** {@code stored} has the translation that an earlier release gave {@code declared}. */

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.RecentOffsets;
@@ -77,7 +78,7 @@ final class FakeClusterControl implements ClusterControl {
     }
 
     @Override
-    public void deferNewDataflows(CompletableFuture<?> creation) {}
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {}
 
     @Override
     public CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {

@@ -1,20 +1,20 @@
 package io.bullpen.session;
 
-import java.util.stream.LongStream;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.simulation.Simulator;
-import io.bullpen.environment.log.LogPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.simulation.Simulator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

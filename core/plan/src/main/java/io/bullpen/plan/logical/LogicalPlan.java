@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -85,14 +86,24 @@ public record LogicalPlan(
 
     /** Returns this plan with {@code table} in each scan of a stream with its name. */
     public LogicalPlan replaceStream(StreamTable table) {
-        return new LogicalPlan((ProjectNode) replaceStream(root, table), columns);
+        return mapNodes(node ->
+                node instanceof ScanNode scan && scan.table().name().equals(table.name()) ? new ScanNode(table) : node);
     }
 
-    private static LogicalNode replaceStream(LogicalNode node, StreamTable table) {
-        return node instanceof ScanNode scan && scan.table().name().equals(table.name())
-                ? new ScanNode(table)
-                : node.withInputs(node.getInputs().stream()
-                        .map(input -> replaceStream(input, table))
-                        .toList());
+    /** Returns this plan with {@code table} in each join of the reference table {@code name}. */
+    public LogicalPlan replaceReference(String name, ReferenceTable table) {
+        return mapNodes(node ->
+                node instanceof LookupJoinNode join && join.table().name().equals(name)
+                        ? new LookupJoinNode(join.input(), table, join.keys(), join.columnNames(), join.outer())
+                        : node);
+    }
+
+    private LogicalPlan mapNodes(UnaryOperator<LogicalNode> mapper) {
+        return new LogicalPlan((ProjectNode) mapNodes(root, mapper), columns);
+    }
+
+    private static LogicalNode mapNodes(LogicalNode node, UnaryOperator<LogicalNode> mapper) {
+        return mapper.apply(node.withInputs(
+                node.getInputs().stream().map(input -> mapNodes(input, mapper)).toList()));
     }
 }

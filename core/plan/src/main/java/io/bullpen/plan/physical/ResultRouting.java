@@ -1,6 +1,5 @@
 package io.bullpen.plan.physical;
 
-import java.util.stream.Stream;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Stored;
 import io.bullpen.data.TypeKind;
@@ -8,6 +7,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,10 @@ public record ResultRouting(
         return new ResultRouting(
                 partitioning,
                 keyIndex,
-                Stream.concat(keyTypes.stream(), keys.stream().skip(keyTypes.size()).map(Expression::type)).toList());
+                Stream.concat(
+                                keyTypes.stream(),
+                                keys.stream().skip(keyTypes.size()).map(Expression::type))
+                        .toList());
     }
 
     public Routing toRouting(List<Expression> keys) {

@@ -12,6 +12,18 @@ public record ReferenceTable(
         @Stored("columns") List<Column> columns,
         @Stored("primaryKeyIndexes") List<Integer> primaryKeyIndexes)
         implements Table {
+    /** Contains characters that the name of a table cannot have. */
+    private static final String DROPPED_MARKER = " (dropped ";
+
+    /** Returns this table under the name that it has, for the replaced queries that joined it, after a drop. */
+    public ReferenceTable markDropped(long catalogVersion) {
+        return new ReferenceTable(name + DROPPED_MARKER + catalogVersion + ")", columns, primaryKeyIndexes);
+    }
+
+    public boolean wasDropped() {
+        return name.contains(DROPPED_MARKER);
+    }
+
     public List<Object> extractKey(List<@Nullable Object> row) {
         return primaryKeyIndexes.stream()
                 .map(index -> Objects.requireNonNull(row.get(index)))

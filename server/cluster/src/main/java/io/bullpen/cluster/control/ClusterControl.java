@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
@@ -81,8 +82,8 @@ public interface ClusterControl {
                 (catalog, cutNanos) -> CompletableFuture.completedFuture(update.apply(catalog, cutNanos)));
     }
 
-    /** Keeps new dataflows from starting until {@code creation} completes, so that its queries can still join them. */
-    void deferNewDataflows(CompletableFuture<?> creation);
+    /** Keeps new dataflows of {@code group} from starting until {@code creation} completes, so that its queries can still join them. */
+    void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation);
 
     /**
      * Stops a dataflow, fences its writers, then removes it with its queries and checkpoints. Each writer ends at its

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.adaptation.LatencyMonitor;
 import io.bullpen.cluster.adaptation.ParallelismAdapter;
 import io.bullpen.cluster.adaptation.PlanAdapter;
@@ -171,8 +172,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
-    public void deferNewDataflows(CompletableFuture<?> creation) {
-        scope.execute(() -> Optional.ofNullable(leader).ifPresent(current -> current.deferNewDataflows(creation)));
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {
+        scope.execute(
+                () -> Optional.ofNullable(leader).ifPresent(current -> current.deferNewDataflows(group, creation)));
     }
 
     @Override

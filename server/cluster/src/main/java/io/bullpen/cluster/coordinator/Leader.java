@@ -2,6 +2,7 @@ package io.bullpen.cluster.coordinator;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.adaptation.SampleCollector;
 import io.bullpen.cluster.control.CatalogWriter;
 import io.bullpen.cluster.control.ClusterControl;
@@ -160,8 +161,8 @@ final class Leader {
         return result;
     }
 
-    void deferNewDataflows(CompletableFuture<?> creation) {
-        generations.deferNewDataflows(creation);
+    void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {
+        generations.deferNewDataflows(group, creation);
     }
 
     CompletableFuture<Catalog> removeDataflow(int dataflowId, Predicate<Catalog> condition) {

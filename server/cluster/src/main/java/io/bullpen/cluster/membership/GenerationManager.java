@@ -5,12 +5,14 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +48,7 @@ public final class GenerationManager {
     private final BiConsumer<String, NodeMessage> sender;
     private final Runnable preparationListener;
     private final SortedMap<Integer, ManagedDataflow> dataflows = new TreeMap<>();
-    private CompletableFuture<?> lastCreation = CompletableFuture.allOf();
+    private final Map<QueryGroup, CompletableFuture<?>> creationsByGroup = new HashMap<>();
 
     private record Removal(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {}
 
@@ -71,6 +73,7 @@ public final class GenerationManager {
                 forgetDataflow(id, catalog);
             }
         }
+        creationsByGroup.values().removeIf(CompletableFuture::isDone);
         ClusterStatus status = membership.sampleStatus();
         List<CatalogChange> changes = new ArrayList<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
@@ -87,8 +90,8 @@ public final class GenerationManager {
         return changes;
     }
 
-    public void deferNewDataflows(CompletableFuture<?> creation) {
-        lastCreation = creation;
+    public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {
+        creationsByGroup.put(group, creation);
     }
 
     /**
@@ -149,7 +152,9 @@ public final class GenerationManager {
                 return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
             }
             if (generation == null) {
-                return policy.isStartDue(catalog.listQueries(dataflow.id()).size(), !lastCreation.isDone())
+                return policy.isStartDue(
+                                catalog.listQueries(dataflow.id()).size(),
+                                creationsByGroup.containsKey(dataflow.getGroup()))
                         ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
                         : List.of();
             }

@@ -33,7 +33,7 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     @Test
     void defersTheFirstGenerationWhileQueriesAreBeingCreated() {
         CompletableFuture<Void> creation = new CompletableFuture<>();
-        manager.deferNewDataflows(creation);
+        manager.deferNewDataflows(createDataflow(3).getGroup(), creation);
         catalog = catalog.apply(List.of(createDataflow(3)));
         runHeartbeats(10_000);
         assertThat(getGeneration(3)).isNull();

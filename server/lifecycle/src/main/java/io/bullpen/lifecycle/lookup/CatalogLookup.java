@@ -4,8 +4,10 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.physical.StandingQuery;
@@ -31,7 +33,9 @@ public final class CatalogLookup {
     public static List<Table> listTables(Catalog catalog) {
         return Stream.<Table>concat(
                         catalog.streams().values().stream().map(StreamEntry::table),
-                        catalog.references().values().stream().map(ReferenceEntry::table))
+                        catalog.references().values().stream()
+                                .map(ReferenceEntry::table)
+                                .filter(table -> !table.wasDropped()))
                 .sorted(Comparator.comparing(Table::name))
                 .toList();
     }
@@ -157,6 +161,20 @@ public final class CatalogLookup {
 
     public static boolean readsTable(QueryEntry entry, String table) {
         return entry.query().plan().readsTable(table);
+    }
+
+    /**
+     * Returns true if {@code entry} is a replaced version that neither a recovery nor a resumption can run again. The
+     * catalog keeps it only to describe its results.
+     */
+    public static boolean isSuperseded(Catalog catalog, ClusterStatus status, QueryEntry entry) {
+        QueryLineage lineage = QueryLineage.of(catalog, entry);
+        return lineage.findCurrent()
+                        .filter(current -> current.suspension() == null)
+                        .isPresent()
+                && entry.query().id() < lineage.getLastWriter().query().id()
+                && entry.isFinishedAt(
+                        status.findCheckpoint(getDataflow(catalog, entry)).timeNanos());
     }
 
     /** All objects but users share one namespace, because {@code DESCRIBE} takes any. */

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -12,6 +11,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.sql.QueryOptions;
 import java.util.ArrayList;
 import java.util.List;

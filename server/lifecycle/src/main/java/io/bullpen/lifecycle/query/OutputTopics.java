@@ -40,11 +40,11 @@ public final class OutputTopics {
     }
 
     static CompletableFuture<Void> createResultTopic(ChangeContext context, QueryDraft draft) {
-        return context.log()
-                .createTopic(
-                        draft.getTopic(context.namespace()),
-                        draft.partitionCount(),
-                        buildConfiguration(draft.options().retentionMillis()));
+        return createTopic(
+                context,
+                draft.getTopic(context.namespace()),
+                draft.partitionCount(),
+                buildConfiguration(draft.options().retentionMillis()));
     }
 
     /** Creates the topic of {@code entry} again if it was deleted. */
@@ -56,7 +56,7 @@ public final class OutputTopics {
                 .describeTopic(entry.topic())
                 .thenCompose(existing -> existing.isPresent()
                         ? CompletableFuture.allOf()
-                        : context.log().createTopic(entry.topic(), entry.query().partitionCount(), configuration));
+                        : createTopic(context, entry.topic(), entry.query().partitionCount(), configuration));
     }
 
     /** All side outputs have one retention, which Kafka stores as that of the error topic. */
@@ -67,7 +67,7 @@ public final class OutputTopics {
                         errors.map(TopicDescription::retentionMillis).orElse(UNLIMITED_RETENTION)))
                 .thenCompose(configuration -> Futures.collectAll(listSideOutputs(context.namespace(), table).stream()
                         .map(topic -> deleteIfEmpty(context, topic, ObjectKind.TABLE, table)
-                                .thenCompose(_ -> context.log().createTopic(topic, 1, configuration)))
+                                .thenCompose(_ -> createTopic(context, topic, 1, configuration)))
                         .toList()));
     }
 
@@ -87,6 +87,11 @@ public final class OutputTopics {
         return List.of(
                 namespace.getLatePartition(table).topic(),
                 namespace.getRejectedPartition(table).topic());
+    }
+
+    private static CompletableFuture<Void> createTopic(
+            ChangeContext context, String topic, int partitionCount, Map<String, String> configuration) {
+        return context.queueEntry().runWrite(() -> context.log().createTopic(topic, partitionCount, configuration));
     }
 
     /** A null {@code retentionMillis} selects the broker's default. */
@@ -144,8 +149,8 @@ public final class OutputTopics {
     private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
         return context.recordHistory()
                 .thenCompose(_ -> CompletableFuture.allOf(topics.stream()
-                        .map(topic -> context.log()
-                                .deleteTopic(topic)
+                        .map(topic -> context.queueEntry()
+                                .runWrite(() -> context.log().deleteTopic(topic))
                                 .thenCompose(_ -> awaitDeletion(context, topic, MAX_DELETION_LOOKUPS)))
                         .toArray(CompletableFuture<?>[]::new)));
     }

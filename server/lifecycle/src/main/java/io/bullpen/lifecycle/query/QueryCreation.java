@@ -49,6 +49,7 @@ public final class QueryCreation {
     private final List<QueryVersion> versions = new ArrayList<>();
     private final List<StandingQuery> plannedQueries = new ArrayList<>();
     private final List<CompletableFuture<Void>> topicCreations = new ArrayList<>();
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
     public QueryCreation(
             ChangeContext context,
@@ -66,6 +67,12 @@ public final class QueryCreation {
 
     /** Executes the first of {@code statements} and those that can join its batch, and returns their count. */
     public CompletableFuture<Integer> createQueries(List<Statement.CreateQuery> statements) {
+        return CompletableFuture.completedFuture(statements)
+                .thenCompose(this::executeBatch)
+                .whenComplete((_, _) -> completion.complete(null));
+    }
+
+    private CompletableFuture<Integer> executeBatch(List<Statement.CreateQuery> statements) {
         Statement.CreateQuery first = statements.getFirst();
         Optional<QueryEntry> existing = CatalogLookup.findQuery(context.catalog(), first.name());
         if (existing.isPresent() && first.onExisting() == OnExisting.SKIP) {
@@ -102,7 +109,7 @@ public final class QueryCreation {
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
                         .withOutputOf(existing.query())
-                        .registerSchema(context.log(), existing.topic()))
+                        .registerSchema(context, existing.topic()))
                 .thenComposeAsync(
                         draft -> QueryReplacement.replaceQuery(context, existing, draft, tails), context.executor());
     }
@@ -128,7 +135,7 @@ public final class QueryCreation {
                             ? topicRemoval.get().thenApply(_ -> provisional)
                             : ChosenTopics.checkTopic(context, provisional, chosenTopic);
                     return prepared.thenCompose(
-                                    draft -> draft.registerSchema(context.log(), draft.getTopic(context.namespace())))
+                                    draft -> draft.registerSchema(context, draft.getTopic(context.namespace())))
                             .thenAcceptAsync(registered -> addQuery(registered, planning), context.executor());
                 })
                 .thenApply(_ -> true);
@@ -155,6 +162,7 @@ public final class QueryCreation {
     }
 
     private CompletableFuture<PlanningContext> preparePlanning(LogicalPlan plan, QueryGroup group) {
+        context.control().deferNewDataflows(group, completion);
         CompletableFuture<?> sample =
                 versions.isEmpty() ? sampler.ensureSamples(context.catalog(), plan) : CompletableFuture.allOf();
         return sample.thenApplyAsync(

@@ -2,8 +2,8 @@ package io.bullpen.lifecycle.query;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.environment.log.LogService;
 import io.bullpen.formats.confluent.RegistryClient;
+import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -72,10 +72,12 @@ public record QueryDraft(
     }
 
     /** Registers the schema of the results for {@code topic}, if the format has a registry, and returns this draft with its ID. */
-    CompletableFuture<QueryDraft> registerSchema(LogService log, String topic) {
+    CompletableFuture<QueryDraft> registerSchema(ChangeContext context, String topic) {
         return format.usesRegistry()
-                ? new RegistryClient(log.getRegistryTransport(), plan.findStream(), format)
-                        .registerResultSchema(topic, name, plan.columns())
+                ? context.queueEntry()
+                        .runWrite(() -> new RegistryClient(
+                                        context.log().getRegistryTransport(), plan.findStream(), format)
+                                .registerResultSchema(topic, name, plan.columns()))
                         .thenApply(id ->
                                 new QueryDraft(name, sql, options, plan, partitioning, format, partitionCount, id))
                 : CompletableFuture.completedFuture(this);

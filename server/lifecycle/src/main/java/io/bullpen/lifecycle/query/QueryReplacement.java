@@ -9,8 +9,6 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.data.TypeKind;
-import io.bullpen.dataflow.graph.output.ResultKeys;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -22,7 +20,6 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
@@ -147,13 +144,14 @@ final class QueryReplacement {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     ("a replacement with windows or different join delays cannot lengthen the delay from %s to %s, because"
-                            + " rows would be repeated; create the new definition under another name")
+                                    + " rows would be repeated; create the new definition under another name")
                             .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
         }
         if (CutTimes.lengthensDelay(/* oldPlan= */ newPlan, /* newPlan= */ oldPlan)) {
-            context.notices().accept(
-                    "the join delay falls from %s to %s, so 'state' = 'empty' discards the waiting left rows within the difference"
-                            .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
+            context.notices()
+                    .accept(
+                            "the join delay falls from %s to %s, so 'state' = 'empty' discards the waiting left rows within the difference"
+                                    .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
         }
     }
 

@@ -175,6 +175,8 @@ public final class TableChanges {
     private void checkNoReaders(String table) {
         List<String> readers = context.catalog().queries().values().stream()
                 .filter(entry -> CatalogLookup.readsTable(entry, table))
+                .filter(entry -> !CatalogLookup.isSuperseded(
+                        context.catalog(), context.control().getStatus(), entry))
                 .sorted(Comparator.comparingLong(QueryEntry::endNanos).reversed())
                 .map(TableChanges::describeReader)
                 .toList();

@@ -24,7 +24,7 @@ final class TopicScanner {
     /** An open transaction hides the records after its first, and a statement waits only briefly for it. */
     private static final int MAX_EMPTY_FETCHES = 20;
 
-    /** Statements run one at a time, so one that waits for a quota would also block those that reduce the load. */
+    /** A statement that waits for a quota would also block those on the same object, which may reduce the load. */
     private static final int MAX_THROTTLE_MILLIS = 10_000;
 
     /** Replaces that limit if the quota is exceeded before the scan, whose bytes then delay the running queries. */

@@ -8,6 +8,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.OffsetSet;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.cluster.adaptation.LatencyMonitor;
@@ -43,9 +44,9 @@ import org.slf4j.LoggerFactory;
 final class DataflowMerger {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataflowMerger.class);
     private static final int POLL_MILLIS = 25;
-    private static final long MAX_LAG_NANOS = 500_000_000;
+    static final long MAX_LAG_NANOS = 500_000_000;
     /** How far the source may be ahead. Its results, and every cut, wait until the primary has reached the merge. */
-    private static final long MAX_LEAD_NANOS = 2_000_000_000;
+    static final long MAX_LEAD_NANOS = 2_000_000_000;
 
     private static final int MAX_DEFERRAL_MILLIS = 180_000;
     private static final int FIRST_TIMEOUT_MILLIS = 1000;
@@ -59,6 +60,7 @@ final class DataflowMerger {
     private final LatencyMonitor latency;
     private final Scope term;
     private final Map<Integer, Long> caughtUpMillisBySource = new HashMap<>();
+    private final Map<Integer, Long> targetNanosBySource = new HashMap<>();
     private int failureCount;
     private long proposedMillis;
     private long nextAttemptMillis = Long.MIN_VALUE;
@@ -79,6 +81,7 @@ final class DataflowMerger {
         caughtUpMillisBySource
                 .keySet()
                 .retainAll(control.getCatalog().dataflows().keySet());
+        targetNanosBySource.keySet().retainAll(caughtUpMillisBySource.keySet());
         Collection<DataflowEntry> dataflows = control.getCatalog().dataflows().values();
         for (DataflowEntry primary : dataflows) {
             for (Merge merge : primary.merges()) {
@@ -94,7 +97,8 @@ final class DataflowMerger {
             for (DataflowEntry source : dataflows) {
                 if (term.getElapsedMillis() >= nextAttemptMillis
                         && canMerge(source, primary)
-                        && !isDeferred(source, primary)) {
+                        && !isDeferred(source, primary)
+                        && pollPrimaryProgress(source, primary)) {
                     return proposeMerge(source.id(), primary.id());
                 }
             }
@@ -121,10 +125,32 @@ final class DataflowMerger {
                 && (failureCount == 0 || hasCommittedSideOutputs(source, status.findCheckpoint(source)));
     }
 
-    /** A rebuild has no results to delay, and must also replace a definition that is too slow to catch up. */
     private boolean isWithinLead(DataflowEntry source, long sourceNanos, DataflowEntry primary) {
         return sourceNanos <= control.getStatus().findCommittedNanos(primary) + MAX_LEAD_NANOS
-                || control.getCatalog().onlyRebuilds(source);
+                || onlyReplacesQueriesOf(source, primary);
+    }
+
+    /** Such a rebuild has no results to delay, and must also replace a definition that is too slow to catch up. */
+    private boolean onlyReplacesQueriesOf(DataflowEntry source, DataflowEntry primary) {
+        Catalog catalog = control.getCatalog();
+        return catalog.onlyRebuilds(source)
+                && catalog.listQueries(source.id()).stream()
+                        .anyMatch(entry ->
+                                QueryLineage.of(catalog, entry).getLastWriter().dataflowId() == primary.id());
+    }
+
+    /**
+     * Returns true once {@code primary} has reached the time that {@code source} had committed at the first call. A primary that
+     * has only just stalled is within the lead, and its latency is still low.
+     */
+    private boolean pollPrimaryProgress(DataflowEntry source, DataflowEntry primary) {
+        ClusterStatus status = control.getStatus();
+        long targetNanos = targetNanosBySource.computeIfAbsent(source.id(), _ -> status.findCommittedNanos(source));
+        if (status.findCommittedNanos(primary) < targetNanos && !onlyReplacesQueriesOf(source, primary)) {
+            return false;
+        }
+        targetNanosBySource.remove(source.id());
+        return true;
     }
 
     /** The deferral is limited, because the second pass over the stream may itself be what keeps the latency high. */

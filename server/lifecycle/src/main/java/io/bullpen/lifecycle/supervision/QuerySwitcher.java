@@ -3,10 +3,12 @@ package io.bullpen.lifecycle.supervision;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.ArrayList;
@@ -19,7 +21,8 @@ import java.util.stream.Stream;
  * into one dataflow, where they have the same writers. It also ends the rebuilds that a statement has abandoned.
  *
  * <p>If the merge fails, both dataflows stop at the next window boundary instead. The new version takes the output once
- * the old one's is committed up to there, so its writers cannot overtake the old ones.
+ * the old one's is committed up to there, so its writers cannot overtake the old ones. The same applies if the old version
+ * runs in a catch-up dataflow that cannot merge yet.
  */
 record QuerySwitcher(ClusterControl control, Scope term) {
     private static final int POLL_MILLIS = 100;
@@ -35,6 +38,47 @@ record QuerySwitcher(ClusterControl control, Scope term) {
                 () -> listPlannedSwitches(control.getCatalog()).isEmpty()
                         ? CompletableFuture.allOf()
                         : control.recordChanges(this::listPlannedSwitches));
+        term.repeatForEach(
+                () -> POLL_MILLIS,
+                () -> control.getCatalog().queries().values().stream()
+                        .filter(this::needsSwitchWithoutMerge)
+                        .toList(),
+                this::planSwitch);
+    }
+
+    private boolean needsSwitchWithoutMerge(QueryEntry entry) {
+        Catalog catalog = control.getCatalog();
+        if (!entry.isRebuilding() || entry.getPlannedSwitchNanos() < Long.MAX_VALUE) {
+            return false;
+        }
+        DataflowEntry writing = CatalogLookup.getDataflow(catalog, getWriter(catalog, entry));
+        DataflowEntry rebuilding = CatalogLookup.getDataflow(catalog, entry);
+        ClusterStatus status = control.getStatus();
+        long writtenNanos = status.findCommittedNanos(writing);
+        long rebuiltNanos = status.findCommittedNanos(rebuilding);
+        return writing.id() != rebuilding.id()
+                && !writing.primary()
+                && !rebuilding.primary()
+                && writtenNanos > Long.MIN_VALUE
+                && rebuiltNanos + DataflowMerger.MAX_LAG_NANOS >= writtenNanos
+                && (rebuiltNanos <= writtenNanos + DataflowMerger.MAX_LEAD_NANOS || catalog.onlyRebuilds(rebuilding))
+                && CatalogLookup.findPrimary(catalog, writing.getGroup())
+                        .filter(primary -> primary.startNanos() <= writtenNanos
+                                && writtenNanos <= status.findPublishedNanos(primary) + DataflowMerger.MAX_LEAD_NANOS)
+                        .isEmpty();
+    }
+
+    private CompletableFuture<Catalog> planSwitch(QueryEntry rebuilt) {
+        int writingId = getWriter(control.getCatalog(), rebuilt).dataflowId();
+        return control.recordAtCut(
+                dataflow -> dataflow.id() == writingId || dataflow.id() == rebuilt.dataflowId(),
+                (latest, cutNanos) ->
+                        rebuilt.equals(latest.queries().get(rebuilt.query().id()))
+                                        && succeedsWriterIn(latest, rebuilt, writingId)
+                                ? List.of(rebuilt.withState(
+                                        rebuilt.query(),
+                                        rebuilt.transfer().withSwitch(findSwitchNanos(latest, rebuilt, cutNanos))))
+                                : List.of());
     }
 
     private static List<Integer> listDataflowsToChange(Catalog catalog) {

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 /**
  * What one statement needs to compute and record its change.
  *
- * @param catalog the catalog when the statement started; only the coordinator's own changes can follow it
+ * @param catalog the catalog when the statement started; {@link #recordAtCut} detects the later changes that matter
  * @param executor runs work that is too long for the threads of the coordinator and the log
  * @param notices receives messages for the user, on any thread
  * @param exemptDependents see {@link CatalogEditor#withExemptDependents}
@@ -49,6 +49,7 @@ public record ChangeContext(
         Consumer<String> notices,
         String userName,
         Set<String> exemptDependents,
+        StatementQueue.Entry<?> queueEntry,
         List<HistoryEntry> history) {
     /** Returns the context for the one transaction that performs {@code action}. */
     public ChangeContext withHistory(Action action, ObjectKind kind, String name, String detail) {
@@ -64,6 +65,7 @@ public record ChangeContext(
                 notices,
                 userName,
                 exemptDependents,
+                queueEntry,
                 Stream.concat(history.stream(), Stream.of(entry)).toList());
     }
 
@@ -78,7 +80,7 @@ public record ChangeContext(
 
     /** Records the history of an action that is no transaction of this context. */
     public CompletableFuture<Catalog> recordHistory() {
-        return control.recordChanges(_ -> List.copyOf(history));
+        return control.recordChanges(_ -> beginCommit(List.copyOf(history)));
     }
 
     /** Holds one dataflow, and records what {@code update} computes from the latest catalog and the earliest cut. */
@@ -96,18 +98,21 @@ public record ChangeContext(
     /** Runs {@code update}, unless the users or definitions that the statement was validated against have changed. */
     public CompletableFuture<Catalog> recordAtCut(ClusterControl.Hold hold, ClusterControl.Update update) {
         return control.updateCatalog(hold, (latest, earliestCutNanos) -> {
+            queueEntry.checkNotCanceled();
             if (latest.nextId() != catalog.nextId()
                     || !latest.users().equals(catalog.users())
                     || !latest.definitions().equals(catalog.definitions())
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
+                    || !listTopicIds(latest).equals(listTopicIds(catalog))
                     || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos)
                     .thenApply(changes -> changes.isEmpty()
                             ? changes
-                            : Stream.concat(changes.stream(), history.stream()).toList());
+                            : beginCommit(Stream.concat(changes.stream(), history.stream())
+                                    .toList()));
         });
     }
 
@@ -157,5 +162,23 @@ public record ChangeContext(
         return catalog.queries().values().stream()
                 .filter(entry -> entry.isCurrent() || !entry.hasRecordedEnd())
                 .toList();
+    }
+
+    /** Returns {@code changes}, which the caller then records. */
+    private List<CatalogChange> beginCommit(List<CatalogChange> changes) {
+        if (!changes.isEmpty()) {
+            beginCommit();
+        }
+        return changes;
+    }
+
+    void beginCommit() {
+        if (!control.isDryRun()) {
+            queueEntry.beginCommit();
+        }
+    }
+
+    private static List<String> listTopicIds(Catalog catalog) {
+        return catalog.streams().values().stream().map(StreamEntry::topicId).toList();
     }
 }

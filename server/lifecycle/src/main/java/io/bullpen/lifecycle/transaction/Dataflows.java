@@ -68,12 +68,20 @@ public final class Dataflows {
         CompletableFuture<Catalog> removed =
                 CompletableFuture.completedFuture(context.control().getCatalog());
         for (DataflowEntry dataflow : dataflows.reversed()) {
-            // The coordinator may have resumed a query in it since the statement began.
-            removed = removed.thenCompose(_ -> context.control()
-                    .removeDataflow(
-                            dataflow.id(),
-                            latest -> latest.listQueries(dataflow.id()).stream().noneMatch(QueryEntry::isCurrent)));
+            removed = removed.thenCompose(_ -> {
+                context.beginCommit();
+                return context.control()
+                        .removeDataflow(dataflow.id(), latest -> isStillUnused(dataflow, context.catalog(), latest));
+            });
         }
         return removed;
+    }
+
+    /** A query that was added after {@code initial} may run in {@code dataflow}, merge into it or rely on its side outputs. */
+    private static boolean isStillUnused(DataflowEntry dataflow, Catalog initial, Catalog latest) {
+        return latest.listQueries(dataflow.id()).stream().noneMatch(QueryEntry::isCurrent)
+                && latest.queries().tailMap(initial.nextId()).values().stream()
+                        .noneMatch(added -> dataflow.listTables().stream()
+                                .anyMatch(table -> CatalogLookup.readsTable(added, table)));
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.session.project;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The changes that make a catalog match a {@link Project}, in phases. Each phase needs the catalog that the previous
@@ -29,12 +31,22 @@ public final class ProjectDiff {
     private static final String UNDECLARED = "not in the files";
 
     private final Project project;
+    private final ClusterStatus status;
     private final boolean prune;
     private final Map<String, ReferenceRows> declaredRows;
     /** The objects that the files lack and the user may drop. */
     private final Map<String, Statement.ObjectKind> undeclaredObjects = new TreeMap<>();
 
-    public ProjectDiff(Statement.Apply statement, Catalog catalog, SessionUser user, Consumer<String> notices) {
+    /** The objects that are to be dropped because the files declare one of another kind with their name. */
+    private final Map<String, Statement.ObjectKind> conflictingObjects = new TreeMap<>();
+
+    public ProjectDiff(
+            Statement.Apply statement,
+            Catalog catalog,
+            ClusterStatus status,
+            SessionUser user,
+            Consumer<String> notices) {
+        this.status = status;
         project = new Project(
                 statement.files().keySet().stream().filter(Project::isSqlFile).toList(),
                 path -> Optional.ofNullable(statement.files().get(path))
@@ -55,8 +67,20 @@ public final class ProjectDiff {
             CatalogLookup.listTables(catalog)
                     .forEach(table -> undeclaredObjects.put(table.name(), Statement.ObjectKind.TABLE));
         }
-        undeclaredObjects.keySet().removeAll(project.getTables().keySet());
-        undeclaredObjects.keySet().removeAll(project.getDefinitions().keySet());
+        project.getTables().keySet().forEach(name -> markDeclared(name, Statement.ObjectKind.TABLE));
+        project.getDefinitions()
+                .forEach((name, declaration) -> markDeclared(
+                        name,
+                        declaration.statement() instanceof Statement.CreateDefinition definition
+                                ? definition.getKind()
+                                : Statement.ObjectKind.QUERY));
+    }
+
+    private void markDeclared(String name, Statement.ObjectKind declaredKind) {
+        Statement.ObjectKind existingKind = undeclaredObjects.remove(name);
+        if (prune && existingKind != null && existingKind != declaredKind) {
+            conflictingObjects.put(name, existingKind);
+        }
     }
 
     /** Returns the definitions that the files declare, and the objects that are to be dropped. */
@@ -70,6 +94,7 @@ public final class ProjectDiff {
 
     public List<Function<Catalog, List<Change>>> listPhases() {
         return List.of(
+                _ -> listConflictDrops(),
                 this::compareTables,
                 this::compareDefinitions,
                 catalog -> listDrops(catalog, Statement.ObjectKind.QUERY),
@@ -154,14 +179,32 @@ public final class ProjectDiff {
             return Change.ofKept(kind, name, UNDECLARED);
         }
         return catalog.queries().values().stream()
-                        .anyMatch(entry -> !entry.isCurrent() && CatalogLookup.readsTable(entry, name))
+                        .anyMatch(entry -> !entry.isCurrent()
+                                && CatalogLookup.readsTable(entry, name)
+                                && !CatalogLookup.isSuperseded(catalog, status, entry))
                 ? Change.ofKept(kind, name, "a replaced query still reads it; prune again later")
-                : new Change(
-                        Change.Action.DROP,
-                        kind,
-                        name,
-                        UNDECLARED,
-                        new Change.Operation.Execute(new Statement.Drop(kind, name, true)),
-                        null);
+                : createDrop(kind, name, UNDECLARED);
+    }
+
+    private List<Change> listConflictDrops() {
+        return Stream.of(
+                        Statement.ObjectKind.QUERY,
+                        Statement.ObjectKind.VIEW,
+                        Statement.ObjectKind.FUNCTION,
+                        Statement.ObjectKind.TABLE)
+                .flatMap(kind -> conflictingObjects.keySet().stream()
+                        .filter(name -> conflictingObjects.get(name) == kind)
+                        .map(name -> createDrop(kind, name, "another kind of object in the files")))
+                .toList();
+    }
+
+    private static Change createDrop(Statement.ObjectKind kind, String name, String reason) {
+        return new Change(
+                Change.Action.DROP,
+                kind,
+                name,
+                reason,
+                new Change.Operation.Execute(new Statement.Drop(kind, name, true)),
+                null);
     }
 }

@@ -11,7 +11,6 @@ import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -77,7 +76,7 @@ public final class LocalDataflow {
                 timeNanos -> computeReferenceRows(catalog, plan, timeNanos),
                 firstRowNanos);
         plan.listReferenceTables().stream()
-                .flatMap(table -> CatalogLookup.requireReference(catalog, table.name()).changes().stream())
+                .flatMap(table -> catalog.getReference(table).changes().stream())
                 .map(ReferenceEntry.Change::timeNanos)
                 .filter(timeNanos -> timeNanos > firstRowNanos)
                 .distinct()
@@ -141,9 +140,7 @@ public final class LocalDataflow {
     private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan, long timeNanos) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (ReferenceTable table : plan.listReferenceTables()) {
-            rowsByTable.put(
-                    table.name(),
-                    CatalogLookup.requireReference(catalog, table.name()).computeRows(timeNanos));
+            rowsByTable.put(table.name(), catalog.getReference(table).computeRows(timeNanos));
         }
         return rowsByTable;
     }

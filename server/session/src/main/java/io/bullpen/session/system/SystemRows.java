@@ -209,7 +209,9 @@ final class SystemRows {
     }
 
     private Stream<ReferenceTable> listKeyedTables() {
-        return context.catalog().references().values().stream().map(ReferenceEntry::table);
+        return context.catalog().references().values().stream()
+                .map(ReferenceEntry::table)
+                .filter(table -> !table.wasDropped());
     }
 
     private static Object[] listKeyNumbers(ReferenceTable table) {

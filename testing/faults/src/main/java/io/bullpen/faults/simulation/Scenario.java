@@ -198,7 +198,7 @@ public final class Scenario {
             // A query can still be catching up on a backlog, which is archived only if the retention is known.
             feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
         }
-        // The leader executes statements in order, so no query starts after this one has succeeded.
+        // This awaits all earlier statements too, so no query starts after it.
         awaitSuccess(() -> cluster.executeStatement("CREATE OR REPLACE FUNCTION unused(x BIGINT) RETURN x"));
         simulator.runFor(RETENTION_MILLIS);
         readCatalog()
@@ -325,7 +325,7 @@ public final class Scenario {
         long deadlineMillis = simulator.getElapsedMillis() + RECOVERY_TIMEOUT_MILLIS;
         while (simulator.getElapsedMillis() < deadlineMillis) {
             CompletableFuture<?> statement = request.get();
-            if (simulator.runUntil(statement::isDone, RECOVERY_TIMEOUT_MILLIS)
+            if (simulator.runUntil(() -> statement.isDone() && !cluster.hasPendingStatements(), RECOVERY_TIMEOUT_MILLIS)
                     && !statement.isCompletedExceptionally()) {
                 return;
             }

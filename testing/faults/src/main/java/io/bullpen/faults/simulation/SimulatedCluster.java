@@ -21,6 +21,7 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +43,8 @@ public final class SimulatedCluster {
     private final SortedMap<String, CoordinatorNode> coordinators = new TreeMap<>();
     private final SortedMap<String, Worker> workers = new TreeMap<>();
 
-    private record CoordinatorNode(Coordinator coordinator, CatalogEditor editor) {}
+    private record CoordinatorNode(
+            Coordinator coordinator, CatalogEditor editor, List<CompletableFuture<?>> pendingStatements) {}
 
     public SimulatedCluster(Simulator simulator, TaskSettings settings) {
         this(simulator, settings, GroupChooser.DEFAULT);
@@ -89,7 +91,7 @@ public final class SimulatedCluster {
                 clock,
                 getProcess(name).createThread(),
                 groups);
-        coordinators.put(name, new CoordinatorNode(coordinator, editor));
+        coordinators.put(name, new CoordinatorNode(coordinator, editor, new ArrayList<>()));
         coordinator.start();
     }
 
@@ -134,11 +136,22 @@ public final class SimulatedCluster {
         return findLeaderNode().map(CoordinatorNode::coordinator);
     }
 
+    /** Returns true if the leader has yet to answer a statement. */
+    boolean hasPendingStatements() {
+        return findLeaderNode()
+                .filter(node -> !node.pendingStatements().isEmpty())
+                .isPresent();
+    }
+
     /** Runs {@code action} on the leader, or fails if there is none. */
     public <T> CompletableFuture<T> editCatalog(Function<CatalogEditor, CompletableFuture<? extends T>> action) {
         return findLeaderNode()
-                .map(CoordinatorNode::editor)
-                .map(editor -> action.apply(editor).<T>thenApply(result -> result))
+                .map(node -> {
+                    CompletableFuture<T> statement = action.apply(node.editor()).thenApply(result -> result);
+                    node.pendingStatements().add(statement);
+                    return statement.whenComplete(
+                            (_, _) -> node.pendingStatements().removeIf(CompletableFuture::isDone));
+                })
                 .orElseGet(() -> CompletableFuture.failedFuture(
                         new QueryException(SqlState.CANNOT_CONNECT_NOW, "there is no leader")));
     }

@@ -112,6 +112,21 @@ class DataflowMergeTest extends CatchUpFixture {
                 .containsExactly(List.of(createPart(1, 0, 1).file()));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600})
+    void keepsALiveQueryOutOfAPrimaryThatHasJustStalled(int stallDelayMillis) {
+        startCluster("off");
+        runFeed(9000);
+        execute("CREATE QUERY fast WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(stallDelayMillis);
+        assertThat(getCatalog().listMerges(getDataflowId("totals"))).isEmpty();
+
+        delayOutput("totals", STALL_MILLIS);
+        runFeed(10_000);
+
+        assertThat(getDataflowId("fast")).isNotEqualTo(getDataflowId("totals"));
+    }
+
     private static PositionLog.SavedPart createPart(int generation, int task, int taskCount) {
         var file = new Checkpoint.StateFile(generation + "." + task, task, new OffsetRange(0, 1), 1);
         return new PositionLog.SavedPart(generation, task, taskCount, file, List.of(), Map.of(), List.of());

@@ -52,7 +52,9 @@ class QueryLifecycleTest extends ClusterFixture {
         runFeed(2000);
         execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
         CompletableFuture<Void> creation = new CompletableFuture<>();
-        cluster.findLeader().orElseThrow().deferNewDataflows(creation);
+        cluster.findLeader()
+                .orElseThrow()
+                .deferNewDataflows(getProgress("totals").progress().dataflow().getGroup(), creation);
         runFeed(5000);
         execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
         creation.complete(null);

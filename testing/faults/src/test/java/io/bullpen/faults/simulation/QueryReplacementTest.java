@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -186,17 +187,30 @@ class QueryReplacementTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "F62", message = "drop its queries first")
     void dropsATableThatOnlyAReplacedDefinitionRead() {
         execute("CREATE TABLE old_names (name VARCHAR PRIMARY KEY)");
-        execute("CREATE QUERY joined AS SELECT e.name FROM events e LEFT JOIN old_names n ON e.name = n.name");
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0")));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("old_names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+        execute("CREATE QUERY joined AS SELECT e.name FROM events e JOIN old_names n ON e.name = n.name");
         runFeed(3000);
         execute("CREATE OR REPLACE QUERY joined AS SELECT name FROM events");
+        assertThatThrownBy(() -> execute("DROP TABLE old_names")).hasMessageContaining("replaced version");
         runFeed(15_000);
 
         execute("DROP TABLE old_names");
 
         assertThat(getCatalog().references()).doesNotContainKey("old_names");
+        assertThat(CatalogLookup.listTables(getCatalog())).hasSize(1);
+        execute("CREATE TABLE old_names (id INT PRIMARY KEY)");
+        cluster.getProcess("worker").kill();
+        cluster.restartNode("worker");
+        runFeed(10_000);
+        assertOutputEqualsReference();
+
+        execute("DROP QUERY joined");
+        runFeed(5000);
+        assertThat(getCatalog().references()).containsOnlyKeys("old_names");
     }
 
     @Test

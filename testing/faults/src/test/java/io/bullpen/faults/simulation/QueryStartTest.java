@@ -2,7 +2,6 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -65,7 +64,6 @@ class QueryStartTest extends CatchUpFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N32", message = "rows of the new definition")
     void switchesToARebuildWhileThePrimaryAwaitsItsStart() {
         startClusterWithoutQuery("off");
         runDelayedFeed(20, 2 * DAY_MILLIS);
@@ -73,6 +71,39 @@ class QueryStartTest extends CatchUpFixture {
                 .formatted(formatTime(-DAY_MILLIS)));
 
         assertRebuildTakesEffect(2 * DAY_MILLIS);
+    }
+
+    @Test
+    void startsADataflowDuringASlowCreationOnAnotherTable() {
+        startClusterWithoutQuery("off");
+        createStream("remote");
+        execute("CREATE QUERY names AS SELECT name FROM events");
+        log.suspendLookups("remote", 60_000);
+
+        var _ = cluster.executeStatement("CREATE QUERY remote_names AS SELECT name FROM remote");
+        runFeed(5000);
+
+        assertThat(readResults("names")).isNotEmpty();
+    }
+
+    @Test
+    void switchesToARebuildWhileThePrimaryIsBehind() {
+        startCluster("off");
+        runFeed(3000);
+        delayOutput("totals", 40_000);
+        runFeed(3000);
+        execute("CREATE QUERY live WITH ('start' = 'earliest') AS SELECT name FROM events");
+        runFeed(5000);
+
+        execute("CREATE OR REPLACE QUERY live AS " + TOTALS);
+        runFeed(15_000);
+
+        assertThat(readResults("live")).as("rows of the new definition").anyMatch(row -> row.contains("total"));
+        delayOutput("totals", 0);
+        runFeed(45_000);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+        assertThat(readResults("live")).hasSameSizeAs(readResults("totals"));
     }
 
     private void assertRebuildTakesEffect(long ageMillis) {
@@ -85,6 +116,7 @@ class QueryStartTest extends CatchUpFixture {
         runDelayedFeed(400, ageMillis);
 
         assertThat(readResults("live")).as("rows of the new definition").anyMatch(row -> row.contains("total"));
+        assertOutputEqualsReference();
     }
 
     private void runDelayedFeed(int roundCount, long ageMillis) {

@@ -1,10 +1,10 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.expectation.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;

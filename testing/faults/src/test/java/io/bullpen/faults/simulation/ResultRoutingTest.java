@@ -1,21 +1,20 @@
 package io.bullpen.faults.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replaces queries on a table with {@code 'partitioned-by'}. The verifier requires each key to stay in one partition. */
@@ -71,7 +70,8 @@ class ResultRoutingTest extends ClusterFixture {
             """)
     void keepsEachRecordKeyInItsPartitionWhenItsTypeChanges(String firstKey, String secondKey) {
         List<String> definitions = Stream.of(firstKey, secondKey)
-                .map(key -> BARS.formatted(key.replace("$n", "NULLIF(CAST(SUBSTRING(name FROM 2) AS INT), 0)"), "keyed"))
+                .map(key ->
+                        BARS.formatted(key.replace("$n", "NULLIF(CAST(SUBSTRING(name FROM 2) AS INT), 0)"), "keyed"))
                 .toList();
         execute("CREATE QUERY forward WITH ('partitions' = '3') AS " + definitions.getFirst());
         execute("CREATE QUERY backward WITH ('partitions' = '3') AS " + definitions.getLast());
@@ -83,7 +83,8 @@ class ResultRoutingTest extends ClusterFixture {
 
         assertOutputEqualsReference();
         assertThat(readResults("forward")).anyMatch(row -> row.contains("replaced"));
-        assertThat(Set.copyOf(readRecords("bullpen.results.forward", record -> record.getKey().decodeUtf8())))
+        assertThat(Set.copyOf(readRecords(
+                        "bullpen.results.forward", record -> record.getKey().decodeUtf8())))
                 .hasSize(firstKey.contains(">") ? 3 : 20);
     }
 

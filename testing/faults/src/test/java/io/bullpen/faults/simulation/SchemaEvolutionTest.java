@@ -150,9 +150,9 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N16", message = "latest result schema")
     void registersNoSchemaForARefusedReplacement() {
         execute("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events");
+        int previousId = registry.registerSchema("other-value", "\"long\"");
 
         assertThatThrownBy(
                         () -> execute(
@@ -161,7 +161,10 @@ class SchemaEvolutionTest extends ClusterFixture {
 
         assertThat(registry.registerSchema("other-value", "\"int\""))
                 .as("ID after the latest result schema")
-                .isEqualTo(firstId + 2);
+                .isEqualTo(previousId + 1);
+
+        execute("CREATE OR REPLACE QUERY names AS SELECT name AS accepted FROM events");
+        assertThat(getProgress("names").entry().query().schemaId()).isEqualTo(previousId + 2);
     }
 
     @Test

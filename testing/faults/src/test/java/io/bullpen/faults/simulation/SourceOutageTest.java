@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.data.QueryException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +69,6 @@ class SourceOutageTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "L4", message = "statement on the healthy table")
     void runsOtherStatementsWhileOneWaitsForItsSource() {
         log.suspendLookups("remote", 60_000);
         var _ = cluster.executeStatement("ALTER TABLE remote ADVANCE WATERMARK TO TIMESTAMP '2027-01-01'");
@@ -78,6 +77,34 @@ class SourceOutageTest extends ClusterFixture {
         runFeed(10_000);
 
         assertThat(creation).as("statement on the healthy table").isCompleted();
+    }
+
+    @Test
+    void completesAnOvertakenStatementBeforeTheNextOnItsObject() {
+        log.suspendLookups("remote", 20_000);
+        CompletableFuture<?> creation = cluster.executeStatement("CREATE QUERY times AS SELECT ts FROM remote");
+        CompletableFuture<?> duplicate = cluster.executeStatement("CREATE QUERY times AS SELECT name FROM events");
+
+        execute("CREATE QUERY names AS SELECT name FROM events");
+        assertThat(duplicate).isNotDone();
+        runFeed(25_000);
+
+        assertThat(creation).isCompleted();
+        assertThat(duplicate.exceptionNow()).hasMessageContaining("already exists");
+        assertOutputIsCurrent("names");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void refusesAnOvertakenCreationWhoseTableWasDropped() {
+        log.suspendLookups("remote", 10_000);
+        CompletableFuture<?> creation = cluster.executeStatement("CREATE QUERY times AS SELECT ts FROM remote");
+
+        execute("DROP TABLE remote");
+        runFeed(10_000);
+
+        assertThat(creation.exceptionNow()).isInstanceOf(QueryException.class).hasMessageContaining("remote");
+        assertThat(getCatalog().dataflows()).hasSize(1);
     }
 
     private CompletableFuture<Catalog> updateWithRemoteOffsets() {

@@ -247,6 +247,26 @@ class StandbyTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover() {
+        int standbyNumber = beginTakeover();
+        cluster.getProcess("coordinator").delayRequests("bullpen.positions", 700);
+
+        var addition = cluster.executeStatement("ALTER TABLE events ADD COLUMN upper_name AS UPPER(name)");
+        runFeed(500);
+        assertThat(getGeneration().active()).isFalse();
+        assertThat(addition).isNotDone();
+        cluster.getProcess("coordinator").delayRequests("bullpen.positions", 0);
+        simulator.awaitResult(addition);
+
+        assertThat(getGeneration().recovery().generationNumber()).isEqualTo(standbyNumber);
+        assertThat(getGeneration().number()).isGreaterThan(standbyNumber);
+        execute("CREATE QUERY names AS SELECT upper_name FROM events");
+        runFeed(5000);
+        assertThat(readResults("names")).isNotEmpty().allMatch(row -> row.contains("K"));
+        assertOutputEqualsReference();
+    }
+
     /** Kills the active copy, and returns the number of the standby when its takeover has been proposed. */
     private int beginTakeover() {
         cluster.getProcess("worker").kill();

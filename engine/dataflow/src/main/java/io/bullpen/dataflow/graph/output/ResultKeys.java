@@ -1,8 +1,7 @@
 package io.bullpen.dataflow.graph.output;
 
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.data.TypeKind;
 import io.bullpen.dataflow.graph.edge.ColumnLineage;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.ResultRouting;
@@ -42,7 +41,7 @@ public final class ResultKeys {
                                 .contains(output.keys().get(index)))
                         .findFirst()
                         .orElse(-1),
- output.keys().stream().map(Expression::type).toList());
+                output.keys().stream().map(Expression::type).toList());
     }
 
     private static List<PhysicalNode> listNodes(StandingQuery query) {

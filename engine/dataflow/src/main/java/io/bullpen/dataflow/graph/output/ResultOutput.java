@@ -2,10 +2,8 @@ package io.bullpen.dataflow.graph.output;
 
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.RowMask;

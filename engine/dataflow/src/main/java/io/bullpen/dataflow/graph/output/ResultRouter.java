@@ -1,21 +1,22 @@
 package io.bullpen.dataflow.graph.output;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import io.bullpen.plan.expression.ScalarFunction;
-import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.expression.Call;
 import io.bullpen.data.SqlType;
-import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.exchange.Router;
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultRouting;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BoundColumns;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Computes the key groups of results. Values of different types can have one record key, so each part of a key is converted
  * through its text to the type in {@link ResultRouting#keyTypes}. A key that those types cannot hold is routed by its text.
@@ -39,7 +40,8 @@ final class ResultRouter {
                 continue;
             }
             // Equal values of INT and BIGINT have equal hashes.
-            Expression converted = new Call(ScalarFunction.TRY_CAST, List.of(formatKey(key)), type.isInteger() ? SqlType.BIGINT : type);
+            Expression converted = new Call(
+                    ScalarFunction.TRY_CAST, List.of(formatKey(key)), type.isInteger() ? SqlType.BIGINT : type);
             convertedKeys.add(converted);
             conditions.add(createPredicate(
                     ScalarFunction.COALESCE,
@@ -49,7 +51,8 @@ final class ResultRouter {
         Routing routing = resultRouting.toRouting(convertedKeys);
         routingKeys = new BoundColumns(routing.keys(), input.getScope());
         router = sharing.getRouter(routing);
-        List<Expression> texts = plan.keys().stream().map(ResultRouter::formatKey).toList();
+        List<Expression> texts =
+                plan.keys().stream().map(ResultRouter::formatKey).toList();
         textRouting = conditions.isEmpty()
                 ? null
                 : new TextRouting(
@@ -64,7 +67,8 @@ final class ResultRouter {
             return keyGroups;
         }
         int[] combinedGroups = Arrays.copyOf(keyGroups, rowCount);
-        int[] textGroups = textRouting.router().computeKeyGroups(textRouting.texts().readVectors(), rowCount);
+        int[] textGroups =
+                textRouting.router().computeKeyGroups(textRouting.texts().readVectors(), rowCount);
         long[] isConvertible = textRouting.isConvertible().readVectors()[0].getWords();
         for (int row = 0; row < rowCount; row++) {
             if (isConvertible[row] == 0) {
@@ -80,12 +84,17 @@ final class ResultRouter {
         return switch (key.type().kind()) {
             case VARCHAR -> key;
             case BOOLEAN -> createTextCall(ScalarFunction.LOWER, text);
-            case TIMESTAMP -> key.type().isDate()
-                    ? text
-                    : createTextCall(
-                            ScalarFunction.CONCAT,
-                            createTextCall(ScalarFunction.REPLACE, text, new Literal(" ", SqlType.VARCHAR), new Literal("T", SqlType.VARCHAR)),
-                            new Literal("Z", SqlType.VARCHAR));
+            case TIMESTAMP ->
+                key.type().isDate()
+                        ? text
+                        : createTextCall(
+                                ScalarFunction.CONCAT,
+                                createTextCall(
+                                        ScalarFunction.REPLACE,
+                                        text,
+                                        new Literal(" ", SqlType.VARCHAR),
+                                        new Literal("T", SqlType.VARCHAR)),
+                                new Literal("Z", SqlType.VARCHAR));
             default -> text;
         };
     }
