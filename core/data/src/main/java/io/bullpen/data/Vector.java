@@ -89,7 +89,9 @@ public final class Vector {
     public void ensureCapacity(int capacity) {
         usedCapacity = Math.max(usedCapacity, capacity);
         if (capacity > words.length) {
-            words = Arrays.copyOf(words, Math.max(capacity, words.length * 2));
+            int newCapacity = Math.max(capacity, words.length * 2);
+            HeapMargin.checkVectorAllocation((long) newCapacity * Long.BYTES);
+            words = Arrays.copyOf(words, newCapacity);
             marks = marked ? Arrays.copyOf(marks, words.length) : marks;
             highWords = wide ? Arrays.copyOf(highWords, words.length) : highWords;
         }

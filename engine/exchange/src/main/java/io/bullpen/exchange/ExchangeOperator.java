@@ -77,9 +77,21 @@ public final class ExchangeOperator implements Operator {
         }
     }
 
-    /** Returns the size of the channel's received columns, which grow to hold the largest step. Only one exchange reports them. */
+    /** Returns the size of the channel's buffers, which grow to hold the largest step, and of its caches. Only one exchange reports them. */
     @Override
     public long getRetainedBytes() {
         return sendsRows ? channel.getRetainedBytes() : 0;
+    }
+
+    @Override
+    public long getCacheBytes() {
+        return sendsRows ? channel.getCacheBytes() : 0;
+    }
+
+    @Override
+    public void clearCaches() {
+        if (sendsRows) {
+            channel.clearCaches();
+        }
     }
 }

@@ -18,6 +18,7 @@ final class ExchangeReceiver {
     private final RowOrder order;
     private final BatchConsumer downstream;
     private final List<int[]> batchRows = new ArrayList<>();
+    private final List<ReceivedColumn> columns = new ArrayList<>();
     private int[] scratch = {};
     private int batchIndex;
     private int splitBatchCount;
@@ -68,7 +69,16 @@ final class ExchangeReceiver {
     }
 
     ColumnReader createReader(ColumnDecoder decoder) {
-        return new ReceivedColumn(decoder);
+        columns.add(new ReceivedColumn(decoder));
+        return columns.getLast();
+    }
+
+    long getRetainedBytes() {
+        return columns.stream()
+                        .flatMap(column -> column.batches.stream())
+                        .mapToLong(Vector::getArrayBytes)
+                        .sum()
+                + (long) scratch.length * Integer.BYTES;
     }
 
     void emitBatches() {
@@ -86,7 +96,7 @@ final class ExchangeReceiver {
     /** Divides {@code [start, end)} of {@code rows}, which has {@code keyCount} keys, into batches. */
     private void addBatches(int[] rows, int start, int end, int keyCount) {
         int minBatchCount = Math.max(1, Math.ceilDiv(keyCount, MAX_MEAN_BATCH_KEYS));
-        int batchRowCount = Math.min(Math.ceilDiv(end - start, minBatchCount), Vector.BATCH_CAPACITY);
+        int batchRowCount = Math.min(Math.ceilDiv(end - start, minBatchCount), downstream.getMaxRowCount());
         for (int first = start; first < end; first += batchRowCount) {
             batchRows.add(Arrays.copyOfRange(rows, first, Math.min(first + batchRowCount, end)));
         }

@@ -66,6 +66,21 @@ final class KeySorter implements RowOrder {
         return new OrderedRows(order, splitCount, count, splitKeyCount, stepKeyCount - splitKeyCount);
     }
 
+    /** Returns the memory that grows with the rows of a step. */
+    long getBufferBytes() {
+        return ((long) keyIds.length + order.length + stepKeyIds.length) * Integer.BYTES;
+    }
+
+    /** Returns the memory that grows with the keys of all steps. */
+    long getCacheBytes() {
+        return keyTable.getRetainedBytes() + (long) offsets.length * Integer.BYTES;
+    }
+
+    void clearCache() {
+        keyTable.clear();
+        offsets = IntArrays.EMPTY_ARRAY;
+    }
+
     private void internKeys(int rowCount) {
         keyDecoders.forEach(ColumnDecoder::decodeRows);
         if (keyTable.size() > MAX_RETAINED_KEYS

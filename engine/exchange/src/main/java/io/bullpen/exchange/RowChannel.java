@@ -9,6 +9,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ public final class RowChannel implements StageChannel {
     private final ExchangeSender sender;
     private final ReceivedRows received = new ReceivedRows();
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new HashMap<>();
-    private int exchangeCount;
+    private final List<KeySorter> keySorters = new ArrayList<>();
+    private final List<ExchangeReceiver> receivers = new ArrayList<>();
 
     /** Creates a channel that keeps each row in its task if {@code routing} is null. */
     public RowChannel(@Nullable Routing routing, InputBinder input, StageLink link, int taskIndex, int taskCount) {
@@ -43,17 +45,17 @@ public final class RowChannel implements StageChannel {
     }
 
     boolean hasExchanges() {
-        return exchangeCount > 0;
+        return !receivers.isEmpty();
     }
 
     ExchangeReceiver addExchange(PhysicalOperator.Exchange plan, BatchConsumer downstream) {
-        exchangeCount++;
         sender.addSlicing(plan.slicing());
         Lane splitLane = plan.slicing() == null ? Lane.OWNER_COPY : Lane.SLICE;
         RowOrder order =
                 plan.order() == null ? new ArrivalOrder(received, splitLane) : createSorter(plan.order(), splitLane);
         ExchangeReceiver receiver = new ExchangeReceiver(received, order, downstream);
         received.addConsumer(receiver::emitBatches);
+        receivers.add(receiver);
         return receiver;
     }
 
@@ -66,15 +68,32 @@ public final class RowChannel implements StageChannel {
     }
 
     long getRetainedBytes() {
-        return received.getRetainedBytes();
+        return received.getRetainedBytes()
+                + receivers.stream()
+                        .mapToLong(ExchangeReceiver::getRetainedBytes)
+                        .sum()
+                + sortersByTieBreakers.values().stream()
+                        .mapToLong(TimeSorter::getBufferBytes)
+                        .sum()
+                + keySorters.stream().mapToLong(KeySorter::getBufferBytes).sum()
+                + getCacheBytes();
+    }
+
+    long getCacheBytes() {
+        return keySorters.stream().mapToLong(KeySorter::getCacheBytes).sum();
+    }
+
+    void clearCaches() {
+        keySorters.forEach(KeySorter::clearCache);
     }
 
     private RowOrder createSorter(PhysicalOperator.MergeOrder plan, Lane splitLane) {
-        return new KeySorter(
+        keySorters.add(new KeySorter(
                 received,
                 splitLane,
                 plan.keys().stream().map(this::bindColumn).toList(),
                 sortersByTieBreakers.computeIfAbsent(
-                        plan.tieBreakers(), keys -> new TimeSorter(received, keys, this::bindColumn)));
+                        plan.tieBreakers(), keys -> new TimeSorter(received, keys, this::bindColumn))));
+        return keySorters.getLast();
     }
 }

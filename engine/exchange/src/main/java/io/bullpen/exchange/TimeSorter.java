@@ -53,6 +53,10 @@ final class TimeSorter implements IntComparator {
         }
     }
 
+    long getBufferBytes() {
+        return ((long) entries.length + spareEntries.length) * Long.BYTES;
+    }
+
     /** Replaces each of the first {@code length} counts by the sum of those before it. */
     static void replaceCountsByOffsets(int[] counts, int length) {
         int offset = 0;

@@ -19,6 +19,7 @@ public final class BufferPool {
     private final Map<Class<?>, Deque<?>> freeBuffersByClass = new HashMap<>();
 
     private final StringResults stringResults;
+    private final BatchLimit batchLimit = new BatchLimit();
 
     public BufferPool() {
         this(new StringResults());
@@ -30,6 +31,10 @@ public final class BufferPool {
 
     public StringResults getStringResults() {
         return stringResults;
+    }
+
+    public BatchLimit getBatchLimit() {
+        return batchLimit;
     }
 
     public Borrower createBorrower() {

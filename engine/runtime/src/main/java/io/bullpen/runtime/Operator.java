@@ -30,6 +30,14 @@ public interface Operator extends BatchConsumer, StepListener {
         return 0;
     }
 
+    /** Returns the part of {@link #getOwnedBytes} that {@link #clearCaches} frees. */
+    default long getCacheBytes() {
+        return 0;
+    }
+
+    /** Discards what only saves work. It must not be called during a batch. */
+    default void clearCaches() {}
+
     /** Is the last call to an operator that another instance replaces. */
     default void releaseSharedState() {}
 }

@@ -43,7 +43,7 @@ class BenchCommandTest {
         }
     }
 
-    /** Mix 3 has 500,000 keys, so its state exceeds the account of this heap. */
+    /** Mix 3 has 500,000 keys, so its state exceeds this heap. */
     @Test
     @SmallHeapTest.Stress
     @Timeout(900)
@@ -54,7 +54,7 @@ class BenchCommandTest {
                 .assertSuccess();
 
         String command =
-                "bench --workload %s --preload --rate 500000 --duration 5s --workers 1 --threads 2 --worker-heap 3328m --sample-queries 4 --sample-keys 0.05 --json --base-port %d"
+                "bench --workload %s --preload --rate 100000 --duration 10s --workers 1 --threads 2 --worker-heap 1g --sample-queries 4 --json --base-port %d"
                         .formatted(workloadDirectory, ProcessCluster.findBasePort());
         String output = CommandResult.runCommand(command.split(" ")).assertSuccess();
 

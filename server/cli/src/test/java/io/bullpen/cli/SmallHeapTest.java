@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
@@ -119,6 +120,23 @@ class SmallHeapTest {
         assertThat(showQueries().lines()).anyMatch(line -> line.startsWith("greedy|") && line.contains("|failed|"));
     }
 
+    @Test
+    void runsQueriesWithHundredsOfCalls() throws Exception {
+        startCluster(250);
+        String frames = joinColumns(600, "SUM(id + @) OVER (PARTITION BY name ORDER BY event_time ROWS @ PRECEDING)");
+        List<String> queries = List.of(
+                "SELECT " + frames + " FROM events",
+                "SELECT " + joinColumns(990, "SUM(id * @)") + " FROM " + DAILY + " " + GROUPING);
+        createQueries(queries.size(), queries::get);
+
+        appendRows(3, 10);
+        awaitCommit("unrelated");
+        appendRows(6000, 10, id -> id % 200);
+
+        finishDayAndVerify("--sample-keys=0.1");
+        assertNoQueryIsStopped();
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     @Stress
@@ -142,7 +160,7 @@ class SmallHeapTest {
         startCluster(HEAP_MEBIBYTES);
         createQueries(300, _ -> TEMPLATES.getFirst());
         appendRows(8, 900_000);
-        finishDayAndVerify("--query=q0,q299");
+        finishDayAndVerify("--sample-queries=20");
         assertNoQueryIsStopped();
     }
 
@@ -165,10 +183,10 @@ class SmallHeapTest {
     @Test
     @Stress
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
-        startCluster(3 * HEAP_MEBIBYTES);
+        startCluster(HEAP_MEBIBYTES);
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
-        appendRows(30_000, 10);
-        awaitCommit("unrelated");
+        appendRows(60_000, 10);
+        awaitCommit("unrelated", SmallHeapTest::assertNoQueryIsStopped);
         assertThat(sumMetric("bullpen_task_paged_bytes")).isPositive();
         finishDayAndVerify("--sample-queries=20");
         assertNoQueryIsStopped();
@@ -192,8 +210,15 @@ class SmallHeapTest {
 
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
-        finishDayAndVerify("--sample-keys=0.1");
+        finishDayAndVerify();
         assertNoQueryIsStopped();
+    }
+
+    /** Replaces {@code @} in {@code template} by the number of each column. */
+    private static String joinColumns(int columnCount, String template) {
+        return IntStream.rangeClosed(1, columnCount)
+                .mapToObj(number -> (template + " AS c@").replace("@", Integer.toString(number)))
+                .collect(Collectors.joining(","));
     }
 
     private void createQueries(int queryCount, IntFunction<String> templates) {
@@ -232,18 +257,32 @@ class SmallHeapTest {
 
     /** Raises the watermark above all rows, and waits until {@code query} has committed up to there. */
     private void awaitCommit(String query) throws Exception {
+        awaitCommit(query, _ -> {});
+    }
+
+    /** Also passes each output of {@code SHOW QUERIES} to {@code stateAssertion} while it waits. */
+    private void awaitCommit(String query, Consumer<String> stateAssertion) throws Exception {
         long watermarkMillis = (timeMillis / 1000 + 1) * 1000;
         timeMillis = watermarkMillis + 1000;
         appendRows(2, 0);
         String watermark = ValueText.formatTimestamp(TimeUnit.MILLISECONDS.toNanos(watermarkMillis));
-        while (showQueries().lines().noneMatch(line -> line.startsWith(query + "|") && line.contains(watermark))) {
+        for (String queries = showQueries();
+                queries.lines().noneMatch(line -> line.startsWith(query + "|") && line.contains(watermark));
+                queries = showQueries()) {
+            stateAssertion.accept(queries);
             assertThat(workers).allMatch(ProcessHandle::isAlive);
             Thread.sleep(500);
         }
     }
 
     private void assertNoQueryIsStopped() throws Exception {
-        assertThat(showQueries().lines()).noneMatch(line -> line.contains("|suspended|") || line.contains("|failed|"));
+        assertNoQueryIsStopped(showQueries());
+    }
+
+    private static void assertNoQueryIsStopped(String queries) {
+        assertThat(queries.lines())
+                .as("stopped queries")
+                .noneMatch(line -> line.contains("|suspended|") || line.contains("|failed|"));
     }
 
     private String showQueries() throws Exception {

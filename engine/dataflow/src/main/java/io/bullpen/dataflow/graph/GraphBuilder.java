@@ -13,6 +13,7 @@ import io.bullpen.dataflow.graph.output.SharedPrefixes;
 import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.dataflow.graph.state.ManagedOperator;
 import io.bullpen.dataflow.graph.state.StatefulNode;
+import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the operators of a plan, and assigns them to stages. All tasks bind columns in plan order, so they agree on every exchange. */
 final class GraphBuilder {
+    /** The buffers of one batch may take this fraction of a thread's share of the memory. */
+    private static final int BATCH_DIVISOR = 4;
+
     private final PhysicalPlan plan;
     private final int taskIndex;
     private final int taskCount;
@@ -94,7 +98,11 @@ final class GraphBuilder {
     }
 
     GraphParts buildGraph() {
+        pool.getBatchLimit().beginGraph();
         plan.nodes().forEach(this::addGuardedNode);
+        MemoryAccount.Reservation reservation = memory.getPages().getReservation();
+        pool.getBatchLimit()
+                .finishGraph(Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()) / BATCH_DIVISOR);
         if (previous != null) {
             timer.inheritResult(previous.timer());
             previous.memory().releaseAll();

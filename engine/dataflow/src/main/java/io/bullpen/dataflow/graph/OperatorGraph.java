@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
 public final class OperatorGraph implements TaskGraph {
+    /** The key caches of all exchanges may take this fraction of a thread's share of the memory. */
+    private static final int CACHE_DIVISOR = 4;
+
     private final GraphParts parts;
 
     private OperatorGraph(GraphParts parts) {
@@ -52,6 +55,11 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public int getStageCount() {
         return parts.stages().size();
+    }
+
+    @Override
+    public int getMaxBatchRows() {
+        return parts.getPool().getBatchLimit().getMaxRowCount();
     }
 
     @Override
@@ -142,6 +150,13 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void reconcileMemory() {
+        long maxCacheBytes = parts.memory().getPages().getReservation().getThreadShareBytes() / CACHE_DIVISOR;
+        if (parts.unmanagedOperators().stream()
+                        .mapToLong(Operator::getCacheBytes)
+                        .sum()
+                > maxCacheBytes) {
+            parts.unmanagedOperators().forEach(Operator::clearCaches);
+        }
         long stringBytes = parts.getPool().getStringResults().getRetainedBytes();
         parts.memory()
                 .reserveBuffers(stringBytes

@@ -27,6 +27,9 @@ public interface TaskGraph {
     /** Returns the number of stages, which is the same in every task. */
     int getStageCount();
 
+    /** Returns the rows per batch for which the buffers of this plan have room. */
+    int getMaxBatchRows();
+
     /** Runs stage 0 for one step, with an input for each scan in plan order. A task that reads no partition has no rows and sends nothing. */
     StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs);
 

@@ -54,6 +54,10 @@ public final class PlanWarmer {
 
     /** Runs steps from event time {@code startNanos} while {@code condition} is true, and returns the number of output rows. */
     public long runSteps(long startNanos, BooleanSupplier condition) {
+        // The rows of a synthetic step do not adapt to the memory, which the real tasks need for a plan of this width.
+        if (graphs.getFirst().getMaxBatchRows() < 2 * TASK_COUNT * SyntheticRows.BATCH_ROWS) {
+            return 0;
+        }
         for (int number = 1; number <= STEP_COUNT && condition.getAsBoolean(); number++) {
             long endNanos = startNanos + number * STEP_NANOS;
             Step step = new Step(

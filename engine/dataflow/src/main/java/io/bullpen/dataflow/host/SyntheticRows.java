@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class SyntheticRows implements TaskGraph.SourceRows {
     static final int VALUE_COUNT = 1000;
     /** The JIT compiler counts calls, so many small batches warm more code than a few large ones. */
-    private static final int BATCH_ROWS = 1024;
+    static final int BATCH_ROWS = 1024;
 
     private static final int BATCHES_PER_STEP = 8;
 

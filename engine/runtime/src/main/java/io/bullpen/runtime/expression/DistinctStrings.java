@@ -142,7 +142,7 @@ final class DistinctStrings {
                 seenValueCount = 0;
             }
             while (seenValueCount < keysByValueId.size()) {
-                int valueCount = Math.min(keysByValueId.size() - seenValueCount, Vector.BATCH_CAPACITY);
+                int valueCount = Math.min(keysByValueId.size() - seenValueCount, scope.getMaxRowCount());
                 loadNewValues(seenValueCount, valueCount);
                 listener.onNewValues(seenValueCount, valueCount);
                 seenValueCount += valueCount;

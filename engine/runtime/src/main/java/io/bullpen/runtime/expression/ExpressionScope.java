@@ -40,6 +40,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private BatchConsumer[] consumers = {};
     private long batchNumber;
     private int rowCount;
+    private int bufferedColumnCount;
 
     /** The ways to avoid an evaluation per row. Each evaluates the remaining rows in a scope that lacks it. */
     enum Shortcut {
@@ -125,6 +126,11 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
             consumer.acceptBatch(batchRowCount);
         }
         finishBatch();
+    }
+
+    @Override
+    public int getMaxRowCount() {
+        return pool.getBatchLimit().getMaxRowCount();
     }
 
     @Override
@@ -229,6 +235,10 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
             ColumnReader reader = createReader(expression, columnBorrower.bindVector(expression.type()));
             column = new ScopeColumn(this, expression, reader, columnBorrower);
             columns.put(expression, column);
+            // Most literals become parameters of loops, and most conditions become masks.
+            if (!(expression instanceof Literal) && expression.type().kind() != TypeKind.BOOLEAN) {
+                pool.getBatchLimit().addColumn(++bufferedColumnCount);
+            }
         }
         return column;
     }

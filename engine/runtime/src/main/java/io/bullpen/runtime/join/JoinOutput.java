@@ -12,6 +12,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BatchLimit;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
@@ -31,6 +32,7 @@ final class JoinOutput {
     private final RowStore left;
     private final RowStore right;
     private final BatchConsumer downstream;
+    private final BatchLimit batchLimit;
 
     /** Applies the condition of the plan to the collected pairs. It is null if the condition is TRUE. */
     private final @Nullable ExpressionScope conditionScope;
@@ -51,6 +53,7 @@ final class JoinOutput {
         this.left = left;
         this.right = right;
         this.downstream = downstream;
+        batchLimit = pool.getBatchLimit();
         if (plan.condition().equals(Literal.of(true, SqlType.BOOLEAN))) {
             conditionScope = null;
         } else {
@@ -79,7 +82,7 @@ final class JoinOutput {
         keyIds[count] = keyId;
         leftRows[count] = leftRow;
         rightRows[count++] = rightRow;
-        if (count == Vector.BATCH_CAPACITY) {
+        if (count >= batchLimit.getMaxRowCount()) {
             emitBatch();
         }
     }

@@ -87,7 +87,7 @@ final class WarmUpQueue {
                         rowCount,
                         thread.getElapsedMillis() - startMillis);
             }
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | OutOfMemoryError failure) {
             LOGGER.warn("Stopped warming dataflow {}", dataflow.id(), failure);
         }
         pendingCount.decrementAndGet();

@@ -195,6 +195,8 @@ final class TestCluster implements Closeable {
     private List<String> listJavaOptions(Role role, String heapSize, String logLevel) {
         return Stream.of(
                         role.listJavaOptions(),
+                        // A worker would survive a failed large allocation, and so hide it from the test.
+                        List.of("-XX:+ExitOnOutOfMemoryError"),
                         List.of("-Xms64m", "-Xmx" + heapSize, "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + logLevel),
                         options.javaOptions)
                 .flatMap(List::stream)
