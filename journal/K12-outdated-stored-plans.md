@@ -13,3 +13,6 @@ corrections. It misses the computed columns of tables.
 The query is no longer silent, but stays wrong until someone replaces it. Replacing it automatically was not tried. A corrected decimal changes the type and the Avro
 schema of a result column under its consumers, and a rebuild needs source records that retention may have removed. `UpgradeTest` also holds the promise that a stored
 query continues with the release's own output.
+
+An automatic correction cannot keep the other promises. The manual of 0.2.0 says that stored queries keep their types and results until they are replaced. The state of an `UNBOUNDED` frame over a
+corrected expression also cannot be recomputed once its records have expired, so the only automatic choices are to keep it or to discard it. The same now holds for the zones of N39.

@@ -1,9 +1,14 @@
 # N39: An upgrade that changes a time zone's rules commits one overlapping, partial window
 
-- State: open
-- Test: none yet; it needs a fixture of 0.2.0 with such a window
+- State: fixed
+- Test: `ZoneDatabaseTest.keepsTheJdksRulesForAnIdThatAnEarlierReleaseStored`
 - Found by: the independent test of the fixes of values
 
-K13's fix takes the rules from the release and not from the JDK. Where they differ, as for `America/Vancouver` in 2026a and 2026e, a restored window gets the bounds of the new
-grid: one daily window overlapped its predecessor and had 138 of 144 rows, and `verify` rejects the earlier output. Before that fix, a JDK update had the same cause, on any node
-and at any time, so it stays. No fix has been tried. Storing a zone's transitions in the plan would keep a running query's grid.
+K13's fix takes the rules from the release and not from the JDK. Where they differ, as for `America/Vancouver` in 2026a and 2026e, a restored window got the bounds of the new
+grid: one daily window overlapped its predecessor and had 138 of 144 rows, and `verify` rejected the earlier output.
+
+New plans now store such a zone as `America/Vancouver@2026e`, in windows and in `FROM_UTC_TIMESTAMP`. The plain ID, which 0.2.0 stored, keeps the JDK's rules. So the query keeps its grid and its
+node IDs, shares no state with a new one, and is reported as outdated (K12). The 11 zones are a fixed list, from a comparison of both databases, because node IDs must not depend on a node's JDK.
+The list omits Bogota, Tehran, Gaza and Hebron, whose first difference is decades away from today.
+
+Cost: such a query stays exposed to K13 until it is created again. A zone that changed between a JDK's older rules and 2026a is not covered.

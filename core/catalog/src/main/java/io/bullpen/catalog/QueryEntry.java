@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param startPoints for each partition, a point no later than its first row; empty for those of its dataflow
  * @param suspension why it has ended without a successor although it was not dropped, or null
  * @param insufficientThreadCount if it is suspended for lack of room on the workers, the threads that those had; otherwise 0
+ * @param firstVersionId identifies the query across its versions; 0 if the release that created the query did not store it
  */
 @Stored("QueryEntry")
 public record QueryEntry(
@@ -38,7 +39,9 @@ public record QueryEntry(
         StateTransfer transfer,
 
         @Stored(value = "insufficientThreadCount", defaultJson = "0")
-        int insufficientThreadCount)
+        int insufficientThreadCount,
+
+        @Stored(value = "firstVersionId", defaultJson = "0") int firstVersionId)
         implements CatalogChange {
     public static final long NO_END = Long.MAX_VALUE;
 
@@ -177,7 +180,8 @@ public record QueryEntry(
                 copy.startPoints,
                 copy.suspension,
                 copy.transfer,
-                copy.insufficientThreadCount);
+                copy.insufficientThreadCount,
+                firstVersionId);
     }
 
     /** The components that can change. */

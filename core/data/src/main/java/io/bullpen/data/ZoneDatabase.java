@@ -11,6 +11,7 @@ import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.threeten.bp.Instant;
 import org.threeten.bp.zone.ZoneRulesProvider;
@@ -22,7 +23,31 @@ import org.threeten.bp.zone.ZoneRulesProvider;
 public final class ZoneDatabase {
     private static final Map<String, ZoneRules> RULES_BY_ZONE = new ConcurrentHashMap<>();
 
+    private static final String VERSION_SUFFIX = "@2026e";
+
+    /**
+     * The zones whose current rules differ from 2026a. Release 0.2.0 stored plain IDs and took the JDK's rules, which its plans keep in
+     * these zones, because their checkpoints and committed results depend on them.
+     */
+    private static final Set<String> REVISED_ZONES = Set.of(
+            "Africa/Casablanca",
+            "Africa/El_Aaiun",
+            "America/Edmonton",
+            "America/Inuvik",
+            "America/Rainy_River",
+            "America/Vancouver",
+            "America/Winnipeg",
+            "America/Yellowknife",
+            "Canada/Central",
+            "Canada/Mountain",
+            "Canada/Pacific");
+
     private ZoneDatabase() {}
+
+    /** Returns the ID by which a new plan selects this release's rules for {@code zone}. */
+    public static String qualifyId(String zone) {
+        return REVISED_ZONES.contains(zone) ? zone + VERSION_SUFFIX : zone;
+    }
 
     /** Throws a {@link java.time.DateTimeException} if {@code zone} does not exist. */
     public static ZoneRules getRules(String zone) {
@@ -35,15 +60,19 @@ public final class ZoneDatabase {
     }
 
     private static boolean isListed(String zone) {
-        return ZoneRulesProvider.getAvailableZoneIds().contains(zone);
+        return ZoneRulesProvider.getAvailableZoneIds().contains(removeVersion(zone));
+    }
+
+    private static String removeVersion(String zone) {
+        return zone.endsWith(VERSION_SUFFIX) ? zone.substring(0, zone.length() - VERSION_SUFFIX.length()) : zone;
     }
 
     private static ZoneRules loadRules(String zone) {
-        if (!isListed(zone)) {
+        if (!isListed(zone) || REVISED_ZONES.contains(zone)) {
             // Offsets, and the JDK's own SystemV zones, have rules that never change.
             return ZoneId.of(zone).getRules();
         }
-        var rules = ZoneRulesProvider.getRules(zone, false);
+        var rules = ZoneRulesProvider.getRules(removeVersion(zone), false);
         List<ZoneOffsetTransition> transitions = rules.getTransitions().stream()
                 .map(change -> {
                     ZoneOffset before = convertOffset(change.getOffsetBefore());

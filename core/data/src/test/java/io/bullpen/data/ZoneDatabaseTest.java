@@ -3,6 +3,7 @@ package io.bullpen.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import org.junit.jupiter.api.Test;
 import org.threeten.bp.zone.ZoneRulesProvider;
@@ -12,7 +13,7 @@ class ZoneDatabaseTest {
     void hasEveryClockChangeOfTheLibrary() {
         for (String zone : ZoneRulesProvider.getAvailableZoneIds()) {
             var expected = ZoneRulesProvider.getRules(zone, false);
-            ZoneRules actual = ZoneDatabase.getRules(zone);
+            ZoneRules actual = ZoneDatabase.getRules(ZoneDatabase.qualifyId(zone));
             assertThat(actual.getOffset(Instant.EPOCH).getTotalSeconds())
                     .as(zone)
                     .isEqualTo(expected.getOffset(org.threeten.bp.Instant.EPOCH).getTotalSeconds());
@@ -24,5 +25,11 @@ class ZoneDatabaseTest {
                 previous = Instant.ofEpochSecond(change.toEpochSecond());
             }
         }
+    }
+
+    @Test
+    void keepsTheJdksRulesForAnIdThatAnEarlierReleaseStored() {
+        assertThat(ZoneDatabase.getRules("America/Vancouver"))
+                .isEqualTo(ZoneId.of("America/Vancouver").getRules());
     }
 }

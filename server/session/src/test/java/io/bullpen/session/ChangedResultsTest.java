@@ -9,7 +9,6 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,7 +105,6 @@ class ChangedResultsTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "L9a", message = "Expecting code to raise a throwable")
     void refusesThePositionOfAnEarlierQueryOfAChosenTopic() throws InterruptedException {
         String create = "CREATE QUERY q WITH ('topic' = 'prices', 'partitions' = 1) AS SELECT symbol FROM trades";
         execute(create + "; DECLARE c CURSOR FOR SUBSCRIBE q");
@@ -152,5 +150,20 @@ class ChangedResultsTest extends SessionFixture {
         appendValue(TOPIC, 0, "{\"x\":%s,\"symbol\":\"A\"}".formatted(json));
         execute("CREATE OR REPLACE QUERY q AS SELECT symbol, %s AS x, 1 AS added FROM trades".formatted(newExpression));
         assertThat(queryRows("SELECT * FROM q")).containsExactly("A|" + expected + "|NULL");
+    }
+
+    @Test
+    void acceptsAPositionAfterAReplacementAndAGap() throws InterruptedException {
+        createQuery("json", "1 AS bid");
+        execute("DECLARE c CURSOR FOR SUBSCRIBE q");
+        appendValue(TOPIC, 0, "{}");
+        String position = queryRows("FETCH c", "bullpen_position").getFirst();
+        execute(EXCHANGE_COLUMNS);
+        failAndResumeAfterGap("q");
+        appendValue(TOPIC, 0, "{\"bid\":3}");
+
+        execute("DECLARE d CURSOR FOR SUBSCRIBE q FROM '" + position + "'");
+
+        assertThat(queryRows("FETCH d", "bid")).containsExactly("3");
     }
 }

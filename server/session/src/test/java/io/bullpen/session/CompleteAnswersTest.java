@@ -3,7 +3,9 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
@@ -307,5 +309,20 @@ class CompleteAnswersTest extends SessionFixture {
         assertFails(range.replace("01:01", "01:00"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
         log.deleteRecords(new LogPartition("trades", 0), 11).join();
         assertFails(range, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "retention");
+    }
+
+    @Test
+    void joinsAReferenceTableAtTheEventTimeOfItsLeftSide() throws InterruptedException {
+        appendTrade(0, ORIGIN_MILLIS + 10_000);
+        execute(CREATE_SYMBOLS + "; INSERT INTO symbols VALUES ('A', 'old', 1)");
+        var change = new ReferenceEntry.Change(
+                toNanos(ORIGIN_MILLIS + 12_000), false, List.of(), List.of(List.of("A", "new", "1")));
+        control.applyChanges(List.of(new CatalogChange.ChangeReference("symbols", change)));
+        String lookup = "JOIN symbols s ON l.symbol = s.symbol";
+        String delayed = "ASOF JOIN trades r ON l.symbol = r.symbol AND l.ts + INTERVAL '5' SECOND >= r.ts";
+        String select = bindTimes("SELECT sector FROM trades l %s %s WHERE l.ts >= :first");
+
+        assertThat(queryRows(select.formatted(lookup, delayed))).containsExactly("old");
+        assertThat(queryRows(select.formatted(delayed, lookup))).containsExactly("new");
     }
 }

@@ -126,7 +126,8 @@ public final class StoredInput {
                 List.of(),
                 null,
                 StateTransfer.NONE,
-                /* insufficientThreadCount= */ 0));
+                /* insufficientThreadCount= */ 0,
+                /* firstVersionId= */ 0));
     }
 
     public void appendTrade(int partition, String symbol, int price, long timeMillis) {

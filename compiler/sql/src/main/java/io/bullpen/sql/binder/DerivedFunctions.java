@@ -2,6 +2,7 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.functions.StringFunctions;
 import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Call;
@@ -42,6 +43,11 @@ final class DerivedFunctions {
                         yield Literal.of(Math.PI, SqlType.DOUBLE);
                     }
                     case "LOG" -> buildLogarithm(arguments.requireCount(1, 2));
+                    case "FROM_UTC_TIMESTAMP" ->
+                        LibraryCalls.buildCall(
+                                ScalarFunction.FROM_UTC_TIMESTAMP,
+                                arguments.requireCount(2).getTimestamp(0),
+                                Literals.ofString(ZoneDatabase.qualifyId(arguments.getWord(1, "UTC"))));
                     case "LOG2" ->
                         callFunction(
                                 "LOG",

@@ -3,6 +3,7 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.functions.TimeFunctions;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.ScalarFunction;
@@ -248,7 +249,7 @@ final class WindowTableBinder {
         }
         String name = new Arguments(TIME_ZONE, List.of(Literals.ofString(literal.getValueAs(String.class))))
                 .getWord(0, "UTC");
-        return context.locateErrors(argument, () -> TimeFunctions.parseZone(name));
+        return context.locateErrors(argument, () -> ZoneDatabase.qualifyId(TimeFunctions.parseZone(name)));
     }
 
     private long bindLength(String parameter, long minimumNanos) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param ending gives the entry its end, if that is known in advance
  * @param resetNanos the {@link StateTransfer#resetNanos} that it inherits, or null if it discards the state itself
  * @param routing that of the earlier versions, or null if there are none
+ * @param firstVersionId that of the earlier versions, or null if there are none
  */
 record QueryVersion(
         QueryDraft draft,
@@ -43,7 +44,8 @@ record QueryVersion(
         List<CatalogChange> predecessorChanges,
         UnaryOperator<QueryEntry> ending,
         @Nullable Long resetNanos,
-        @Nullable ResultRouting routing) {
+        @Nullable ResultRouting routing,
+        @Nullable Integer firstVersionId) {
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
         SortedMap<String, String> options = new TreeMap<>(draft.options().written());
@@ -58,6 +60,7 @@ record QueryVersion(
                 List.of(),
                 UnaryOperator.identity(),
                 Long.MIN_VALUE,
+                null,
                 null);
     }
 
@@ -78,7 +81,8 @@ record QueryVersion(
                 endings,
                 UnaryOperator.identity(),
                 old.getResetNanos(),
-                ResultKeys.findRouting(old.query()));
+                ResultKeys.findRouting(old.query()),
+                old.firstVersionId());
     }
 
     QueryVersion withEnding(UnaryOperator<QueryEntry> newEnding) {
@@ -92,13 +96,24 @@ record QueryVersion(
                 predecessorChanges,
                 newEnding,
                 resetNanos,
-                routing);
+                routing,
+                firstVersionId);
     }
 
     /** Returns this version as one before whose start no later version counts a row. */
     QueryVersion withReset() {
         return new QueryVersion(
-                draft, topic, owner, options, limits, predecessorEndNanos, predecessorChanges, ending, null, routing);
+                draft,
+                topic,
+                owner,
+                options,
+                limits,
+                predecessorEndNanos,
+                predecessorChanges,
+                ending,
+                null,
+                routing,
+                firstVersionId);
     }
 
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
@@ -140,7 +155,8 @@ record QueryVersion(
                 startPoints,
                 null,
                 StateTransfer.NONE.withReset(Objects.requireNonNullElse(resetNanos, startNanos)),
-                /* insufficientThreadCount= */ 0));
+                /* insufficientThreadCount= */ 0,
+                Objects.requireNonNullElse(firstVersionId, id)));
     }
 
     /** Returns an entry that has seen the same rows as {@code writer}, and loads {@code saved} at the end of that. */

@@ -1,5 +1,6 @@
 package io.bullpen.session.project;
 
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.functions.StringFunctions;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
@@ -39,6 +40,12 @@ final class StoredColumns {
         }
         return switch (call.function()) {
             case REGEXP_REPLACE -> matchesCall(old, ScalarFunction.LEGACY_REGEXP_REPLACE, arguments);
+            case FROM_UTC_TIMESTAMP ->
+                old.function() == call.function()
+                        && matchesExpression(old.arguments().getFirst(), arguments.getFirst())
+                        && old.arguments().getLast() instanceof Literal literal
+                        && literal.toValue() instanceof String zone
+                        && arguments.getLast().equals(Literal.of(ZoneDatabase.qualifyId(zone), literal.type()));
             case LOG ->
                 old.function() == ScalarFunction.DIVIDE
                         && matchesLogarithm(old.arguments().get(0), arguments.get(1))

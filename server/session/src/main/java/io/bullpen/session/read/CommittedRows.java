@@ -105,12 +105,13 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         int schemaVersion = writers.findIncompatibleId();
         // A position of this schema version proves that the incompatible writers have finished, also while no task
         // reports.
-        if (schemaVersion != 0 && !new ResumePositions(topic, schemaVersion).hasCurrentPrefix(position)) {
+        if (schemaVersion != 0
+                && !new ResumePositions(topic, schemaVersion, entry.firstVersionId()).hasCurrentPrefix(position)) {
             writers.requireCompatible(position.equalsIgnoreCase("earliest"));
             // Only offsets that are listed after that check follow all records of those writers.
             topic = Topic.describeTopic(log, entry.topic());
         }
-        ResumePositions positions = new ResumePositions(topic, schemaVersion);
+        ResumePositions positions = new ResumePositions(topic, schemaVersion, entry.firstVersionId());
         List<OffsetRange> ranges = positions.resolveOffsets(position).stream()
                 .map(offset -> new OffsetRange(offset, Long.MAX_VALUE))
                 .toList();

@@ -20,10 +20,14 @@ final class ResumePositions {
     private final Topic topic;
     private final String prefix;
 
-    /** {@code schemaVersion} changes when the earlier records of {@code topic} become unreadable. */
-    ResumePositions(Topic topic, int schemaVersion) {
+    /** {@code schemaVersion} changes when the earlier records of {@code topic} become unreadable. A {@code firstVersionId} of 0 gives the prefix of earlier releases. */
+    ResumePositions(Topic topic, int schemaVersion, int firstVersionId) {
         this.topic = topic;
-        this.prefix = HexFormat.of().toHexDigits(Objects.hash(topic.id(), schemaVersion));
+        this.prefix = HexFormat.of()
+                .toHexDigits(
+                        firstVersionId == 0
+                                ? Objects.hash(topic.id(), schemaVersion)
+                                : Objects.hash(firstVersionId, topic.id(), schemaVersion));
     }
 
     String formatPosition(long[] offsets) {

@@ -28,6 +28,11 @@ public final class OrderedScan implements AutoCloseable {
     private static final int FETCH_WAIT_MILLIS = 100;
     private static final int MAX_EMPTY_FETCH_COUNT = 1200;
 
+    /** The estimated heap of a boxed row, apart from its values. */
+    private static final long ROW_BYTES = 72;
+
+    private static final long VALUE_BYTES = 40;
+
     private final SourceSnapshot source;
     private final TopicCursor cursor;
 
@@ -46,12 +51,33 @@ public final class OrderedScan implements AutoCloseable {
     public record Batch(List<EventRow> rows, long watermarkNanos, List<RecordOutcome.Excluded> excludedRecords) {}
 
     public OrderedScan(RecordStore store, SourceSnapshot source, SourceSelector selector, Parallelism parallelism) {
+        this(
+                store,
+                source,
+                selector,
+                parallelism,
+                Runtime.getRuntime().maxMemory()
+                        / 4
+                        / (ROW_BYTES + VALUE_BYTES * source.table().columns().size()));
+    }
+
+    /** At most about {@code maxRowCount} rows wait for the watermarks of their partitions. Further ones are read again. */
+    OrderedScan(
+            RecordStore store,
+            SourceSnapshot source,
+            SourceSelector selector,
+            Parallelism parallelism,
+            long maxRowCount) {
         this.source = source;
 
         this.parallelism = parallelism;
         cursor = new TopicCursor(store, source.table().topic(), source.ranges());
         for (int index = 0; index < source.ranges().size(); index++) {
-            partitions.add(new PartitionBuffer(source, index, selector));
+            partitions.add(new PartitionBuffer(
+                    source,
+                    index,
+                    selector,
+                    Math.ceilDiv(maxRowCount, source.ranges().size())));
         }
     }
 
@@ -86,9 +112,11 @@ public final class OrderedScan implements AutoCloseable {
     }
 
     private List<Batch> readRound() {
+        cursor.listPartitions(index -> !cursor.isUnfinished(index, source.ranges()))
+                .forEach(index -> partitions.get(index).applyFinalAdvances());
+        partitions.forEach(partition -> partition.rewindIfDue(cursor));
         List<Integer> unfinished = cursor.listUnfinishedPartitions(source.ranges());
         List<Integer> completed = cursor.listPartitions(index -> !unfinished.contains(index));
-        completed.forEach(index -> partitions.get(index).applyFinalAdvances());
         finished = unfinished.isEmpty();
         if (!finished) {
             fetchPartitions(unfinished, findMinimumWatermark(completed));
@@ -114,7 +142,8 @@ public final class OrderedScan implements AutoCloseable {
                 if (!cursor.fetchRecords(
                         remaining,
                         FETCH_WAIT_MILLIS,
-                        (index, records) -> partitions.get(index).addRecords(records, limitNanos))) {
+                        (index, records) ->
+                                partitions.get(index).addRecords(records, cursor.getNextOffset(index), limitNanos))) {
                     break;
                 }
                 advanced.set(true);

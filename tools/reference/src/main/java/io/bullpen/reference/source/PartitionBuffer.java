@@ -1,5 +1,6 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -9,6 +10,7 @@ import io.bullpen.reference.encoding.SourceDecoder;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.store.CommittedRecord;
+import io.bullpen.reference.store.TopicCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,7 +33,8 @@ final class PartitionBuffer {
     private final int partition;
     private final long endOffset;
     private final SourceSelector selector;
-    private final PartitionClassifier classifier;
+    private final SourceSnapshot source;
+    private final DeferredRows deferredRows;
     private final SourceDecoder sourceDecoder;
     private final List<EventRow> rows = new ArrayList<>();
     private final List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
@@ -41,7 +44,13 @@ final class PartitionBuffer {
 
     private final boolean skipsRecords;
 
-    PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector) {
+    private PartitionClassifier classifier;
+    private long lastExcludedOffset = -1;
+
+    /** At most about {@code maxRowCount} rows wait for the watermark of {@code partition}. */
+    PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector, long maxRowCount) {
+        this.source = source;
+        deferredRows = new DeferredRows(maxRowCount);
         this.partition = partition;
         this.selector = selector;
         table = source.table();
@@ -53,7 +62,18 @@ final class PartitionBuffer {
     }
 
     long getWatermarkNanos() {
-        return classifier.getWatermarkNanos();
+        return deferredRows.limitWatermark(classifier.getWatermarkNanos());
+    }
+
+    /** Moves {@code cursor} back if rows that were discarded have become final. */
+    void rewindIfDue(TopicCursor cursor) {
+        DeferredRows.Page page = deferredRows.beginReadIfDue(classifier.getWatermarkNanos());
+        if (page != null) {
+            List<SourcePoint> advances = new ArrayList<>(source.advances());
+            advances.add(new SourcePoint(partition, page.offset(), page.watermarkNanos()));
+            classifier = new PartitionClassifier(table, history, partition, advances, source.arrivalBounds());
+            cursor.seekPartition(partition, page.offset());
+        }
     }
 
     /** Returns true if at least {@code rowCount} rows wait only for the watermarks of other partitions. */
@@ -66,7 +86,9 @@ final class PartitionBuffer {
     }
 
     /** Drops the rows at or above {@code limitNanos}, which can never become final. */
-    void addRecords(RecordCursor records, long limitNanos) {
+    void addRecords(RecordCursor records, long firstOffset, long limitNanos) {
+        long initialWatermarkNanos = classifier.getWatermarkNanos();
+        List<EventRow> selectedRows = new ArrayList<>();
         List<EventRow> chunk = new ArrayList<>();
         AvroScanner scanner = new AvroScanner(table);
         Supplier<EventRow> decoder = () -> decodeScannedRow(records, scanner.getTimeNanos());
@@ -84,15 +106,31 @@ final class PartitionBuffer {
                         }
                     }
                 }
-                case RecordOutcome.Excluded excluded -> excludedRecords.add(excluded);
+                case RecordOutcome.Excluded excluded -> {
+                    if (records.getOffset() > lastExcludedOffset) {
+                        lastExcludedOffset = records.getOffset();
+                        excludedRecords.add(excluded);
+                    }
+                }
                 case RecordOutcome.Heartbeat _ -> {}
             }
             if (chunk.size() == CHUNK_ROW_COUNT) {
-                flushChunk(chunk);
+                flushChunk(chunk, selectedRows);
             }
         }
-        flushChunk(chunk);
+        flushChunk(chunk, selectedRows);
+        long maxTimeNanos = Long.MIN_VALUE;
+        for (EventRow row : selectedRows) {
+            maxTimeNanos = Math.max(maxTimeNanos, row.timeNanos());
+            if (deferredRows.acceptsRow(row)) {
+                rows.add(row);
+            }
+        }
         rows.sort(EventRow.EVENT_ORDER);
+        deferredRows.limitRows(
+                new DeferredRows.Page(firstOffset, initialWatermarkNanos, maxTimeNanos),
+                rows,
+                classifier.getWatermarkNanos());
     }
 
     /** Removes and returns the rows below {@code watermarkNanos}, in event order. */
@@ -143,13 +181,13 @@ final class PartitionBuffer {
         }
     }
 
-    private void flushChunk(List<EventRow> chunk) {
+    private void flushChunk(List<EventRow> chunk, List<EventRow> target) {
         if (selector.equals(SourceSelector.ALL_ROWS)) {
             // Many queries compare the same few strings, and would otherwise keep copies of them in their state.
             chunk.forEach(row -> Arrays.asList(row.values())
                     .replaceAll(value -> value instanceof String text ? text.intern() : value));
         }
-        rows.addAll(selector.selectRows(chunk));
+        target.addAll(selector.selectRows(chunk));
         chunk.clear();
     }
 }

@@ -45,8 +45,8 @@ public final class SourceSample {
         List<Integer> unfinished = cursor.listUnfinishedPartitions(runs.ranges());
         while (!unfinished.isEmpty() && emptyFetchCount < MAX_EMPTY_FETCH_COUNT) {
             boolean advanced = cursor.fetchRecords(unfinished, FETCH_WAIT_MILLIS, (partition, records) -> {
-                PartitionBuffer buffer = new PartitionBuffer(runs, partition, SourceSelector.ALL_ROWS);
-                buffer.addRecords(records, Long.MAX_VALUE);
+                PartitionBuffer buffer = new PartitionBuffer(runs, partition, SourceSelector.ALL_ROWS, Long.MAX_VALUE);
+                buffer.addRecords(records, cursor.getNextOffset(partition), Long.MAX_VALUE);
                 rows.addAll(buffer.takeRows(Long.MAX_VALUE));
             });
             emptyFetchCount += advanced ? 0 : 1;

@@ -33,6 +33,14 @@ public final class TopicCursor {
         return listPartitions(index -> isUnfinished(index, ranges));
     }
 
+    public long getNextOffset(int partition) {
+        return nextOffsets[partition];
+    }
+
+    public void seekPartition(int partition, long offset) {
+        nextOffsets[partition] = offset;
+    }
+
     public boolean isUnfinished(int partition, List<OffsetRange> ranges) {
         return partition < ranges.size()
                 && nextOffsets[partition] < ranges.get(partition).end();

@@ -11,6 +11,8 @@ import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OrderedScanTest {
@@ -58,5 +60,47 @@ class OrderedScanTest {
         // The table's watermark is 799 ms, and the second partition begins at 1 ms.
         assertThat(rows).hasSize((799 + 798) * ROWS_PER_MILLI).isSortedAccordingTo(EventRow.EVENT_ORDER);
         assertThat(store.partitionCounts()).containsOnly(2);
+    }
+
+    @Test
+    void returnsTheSameRecordsIfFewRowsMayWait() {
+        StoredInput input = new StoredInput();
+        Random random = new Random(1);
+        for (int row = 0; row < 6000; row++) {
+            input.appendTrade(random.nextInt(2), "A", row, row / 10 + random.nextInt(25) * 10);
+        }
+        List<String> expected = scanRecords(input, Long.MAX_VALUE);
+
+        assertThat(expected).anyMatch(line -> line.startsWith("LATE"));
+        for (long maxRowCount : new long[] {1, 300, 1500}) {
+            assertThat(scanRecords(input, maxRowCount)).isEqualTo(expected);
+        }
+    }
+
+    private static List<String> scanRecords(StoredInput input, long maxRowCount) {
+        PagedStore store = new PagedStore(input.getStore(), new ArrayList<>());
+        SourceSnapshot source = SourceSnapshot.of(input.getCatalog(), "trades", store.listOffsets("trades"), List.of());
+        List<String> rows = new ArrayList<>();
+        List<String> excluded = new ArrayList<>();
+        long watermarkNanos = Long.MIN_VALUE;
+        try (OrderedScan scan =
+                new OrderedScan(store, source, SourceSelector.ALL_ROWS, Parallelism.CALLING_THREAD, maxRowCount)) {
+            for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+                for (EventRow row : batch.rows()) {
+                    assertThat(row.timeNanos()).isBetween(watermarkNanos, batch.watermarkNanos() - 1);
+                    rows.add(row.partition() + "/" + row.offset());
+                }
+                batch.excludedRecords()
+                        .forEach(record -> excluded.add("%s %d/%d %d"
+                                .formatted(
+                                        record.reason(),
+                                        record.partition(),
+                                        record.record().offset(),
+                                        record.watermarkNanos())));
+                watermarkNanos = batch.watermarkNanos();
+            }
+        }
+        rows.add("watermark " + watermarkNanos);
+        return Stream.concat(rows.stream(), excluded.stream().sorted()).toList();
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.reference.StoredInput;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
@@ -23,7 +22,6 @@ class VerifierMemoryTest {
     private static final int PAGE_ROW_COUNT = 1000;
 
     @Test
-    @ExpectedFailure(bug = "K36", message = "OutOfMemoryError")
     void verifiesMoreRowsWithinTheLatenessThanFitInTheHeap() throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
