@@ -146,7 +146,7 @@ public final class SqlScript {
     public static Set<Token> findLiteralParameters(String script) {
         List<Token> tokens = streamTokens(script + "\n;").toList();
         Set<Token> placeholders = new HashSet<>();
-        // The nesting depths that are within a list of GROUP BY or ORDER BY, where only a plain number is a position.
+        // The nesting depths that are within a list of GROUP BY, ORDER BY or DISTINCT ON, where only a plain number is a position.
         Set<Integer> listDepths = new HashSet<>();
         int depth = 0;
         for (int index = 1; index < tokens.size() - 1; index++) {
@@ -155,23 +155,38 @@ public final class SqlScript {
             Token next = tokens.get(index + 1);
             if (token.matches("(")) {
                 depth++;
-            } else if (token.matches(")")) {
-                listDepths.remove(depth--);
+                if (index > 1 && previous.matches("on") && tokens.get(index - 2).matches("distinct")) { listDepths.add(depth); }
+            } else if (token.matches(")")) { listDepths.remove(depth--);
             } else if (token.matches("select")) {
                 listDepths.remove(depth);
             } else if (token.matches("by")) {
                 listDepths.add(depth);
             } else if (token.kind() == Token.Kind.PARAMETER
                     && (requiresLiteral(previous, next)
-                            || (listDepths.contains(depth) && isWholeTerm(previous, next)))) {
+                            || isListTerm(tokens, index, depth, listDepths))) {
                 placeholders.add(token);
             }
         }
         return placeholders;
     }
 
+    /** Returns true if the token at {@code index}, with any parentheses around it, is a whole term of a list. */
+    private static boolean isListTerm(List<Token> tokens, int index, int depth, Set<Integer> listDepths) {
+        for (int distance = 1; distance <= index && index + distance < tokens.size(); distance++) {
+            Token previous = tokens.get(index - distance);
+            Token next = tokens.get(index + distance);
+            if (listDepths.contains(depth - distance + 1)) {
+                return isWholeTerm(previous, next);
+            }
+            if (!previous.matches("(") || !next.matches(")")) {
+                break;
+            }
+        }
+        return false;
+    }
+
     private static boolean isWholeTerm(Token previous, Token next) {
-        return (previous.matches("by") || previous.matches(","))
+        return Stream.of("by", ",", "(").anyMatch(previous::matches)
                 && (next.kind() != Token.Kind.SYMBOL || Stream.of(",", ")", ";").anyMatch(next::matches));
     }
 

@@ -1,5 +1,7 @@
 package io.bullpen.catalog;
 
+import java.util.function.BiFunction;
+import java.util.Iterator;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceRows;
@@ -37,14 +39,34 @@ public record ReferenceEntry(
     /** Returns the version that {@code laterChanges} produce from {@code base}. It shares the unchanged rows. */
     public ReferenceRows applyChanges(ReferenceRows base, List<Change> laterChanges) {
         Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>(base.rowsByPrimaryKey());
+        updateRows(rows, laterChanges, (_, row) -> row);
+        return new ReferenceRows(Collections.unmodifiableMap(rows));
+    }
+
+    /** Returns the rows of the newest version. Each is parsed when it is needed, so the iterator holds no copy of the table. */
+    public Iterator<List<@Nullable Object>> iterateNewestRows() {
+        Map<List<Object>, List<@Nullable String>> rows = new LinkedHashMap<>();
+        updateRows(rows, listEffectiveChanges(Long.MAX_VALUE), (texts, _) -> texts);
+        return List.copyOf(rows.values()).stream().map(this::parseRow).iterator();
+    }
+
+    /** Returns an upper bound on the number of rows of the newest version. */
+    public long boundRowCount() {
+        return listEffectiveChanges(Long.MAX_VALUE).stream().mapToLong(change -> Math.max(0, change.upsertedRows().size() - change.deletedRows().size())).sum();
+    }
+
+    private <T> void updateRows(Map<List<Object>, T> rows, List<Change> laterChanges,
+            BiFunction<List<@Nullable String>, List<@Nullable Object>, T> valueSelector) {
         for (Change change : laterChanges) {
             if (change.truncate()) {
                 rows.clear();
             }
             change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(table.extractKey(row)));
-            change.upsertedRows().stream().map(this::parseRow).forEach(row -> rows.put(table.extractKey(row), row));
+            for (List<@Nullable String> texts : change.upsertedRows()) {
+                List<@Nullable Object> row = parseRow(texts);
+                rows.put(table.extractKey(row), valueSelector.apply(texts, row));
+            }
         }
-        return new ReferenceRows(Collections.unmodifiableMap(rows));
     }
 
     /** Returns the changes up to {@code timeNanos}, from the last reload among them. */

@@ -22,4 +22,6 @@ record FormatCodes(List<Integer> codes) {
     boolean isBinary(int index) {
         return !codes.isEmpty() && codes.get(codes.size() == 1 ? 0 : index) == 1;
     }
+
+    boolean appliesToAnyCount() { return codes.size() <= 1; }
 }

@@ -123,6 +123,11 @@ final class ParameterLiterals {
     private static String convertTime(WireType type, String text) {
         Matcher date = DATE.matcher(text);
         boolean isDate = date.matches();
+        if (!isDate && type == WireType.DATE) {
+            // node-postgres sends a date as local midnight. As in PostgreSQL, a valid time and offset are ignored.
+            var _ = ValueText.parseTimestamp(text);
+            isDate = date.lookingAt();
+        }
         long epochNanos = ValueText.parseTimestamp(isDate ? date.group(1) : text);
         return isDate && type == WireType.DATE
                 ? "DATE '" + ValueText.formatValue(epochNanos, SqlType.DATE) + "'"

@@ -23,6 +23,7 @@ final class Portal implements AutoCloseable {
     private @Nullable Result result;
     private boolean suspended;
     private boolean failed;
+ private boolean needsDescription;
 
     /** Creates a portal for {@code action}, which is null for SQL text without a statement. */
     Portal(Execution.@Nullable Action action, RowFormat format, UnaryOperator<QueryException> errorMapper) {
@@ -31,11 +32,19 @@ final class Portal implements AutoCloseable {
         this.errorMapper = errorMapper;
     }
 
+    /** Makes an Execute fail unless a Describe precedes it, because the client may have cached other columns. */
+    void requireDescription() { needsDescription = true; }
+
+    /** Returns the format for the answer to a Describe message. */
     RowFormat getFormat() {
+        needsDescription = false;
         return format;
     }
 
     void execute(MessageChannel channel, int rowLimit, Duration timeout, Consumer<Result.Deallocation> deallocator) {
+        if (needsDescription) {
+            throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, PreparedCommand.CHANGED_COLUMNS_MESSAGE);
+        }
         if (failed) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -169,7 +169,7 @@ class PreparedStatementTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"?", "i * 0, ?", "i * 0, ? ASC LIMIT 5"})
+    @ValueSource(strings = {"?", "i * 0, ?", "i * 0, ? ASC LIMIT 5", "(?)", "i * 0, ((?)) ASC"})
     void sortsByThePositionInABigintParameter(String terms) throws SQLException {
         execute("INSERT INTO t (i) VALUES (8)");
         PreparedStatement select = connection.prepareStatement("SELECT -i FROM t ORDER BY " + terms);
@@ -243,5 +243,22 @@ class PreparedStatementTest {
         assertThatThrownBy(() -> execute("COMMIT")).hasMessageContaining("cannot undo");
         assertThat(readValue(connection.createStatement().executeQuery("SELECT COUNT(*) FROM t")))
                 .isEqualTo("2");
+    }
+
+    @Test
+    void selectsDistinctRowsByThePositionInABigintParameter() throws SQLException {
+        execute("INSERT INTO t (i) VALUES (8)");
+        PreparedStatement select = connection.prepareStatement("SELECT COUNT(*) FROM (SELECT DISTINCT ON (?) i FROM t)");
+        select.setLong(1, 1);
+        assertThat(readValue(select.executeQuery())).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-12-25T00:00:00.000+01:00", "2027-12-25 23:00:00-05", "2027-12-25 +01"})
+    void takesTheWrittenDayOfADateParameter(String text) throws SQLException {
+        execute("CREATE TABLE days (d DATE PRIMARY KEY); INSERT INTO days VALUES ('2027-12-25')");
+        PreparedStatement select = connection.prepareStatement("SELECT COUNT(*) FROM days WHERE d = ?");
+        select.setObject(1, text, Types.OTHER);
+        assertThat(readValue(select.executeQuery())).isEqualTo("1");
     }
 }

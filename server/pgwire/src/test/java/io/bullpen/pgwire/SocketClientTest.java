@@ -149,4 +149,18 @@ class SocketClientTest {
         output.writeInt(Integer.BYTES + body.length());
         output.writeBytes(body);
     }
+
+    @Test
+    void fetchesOtherColumnsOnlyForAClientThatDescribesThePortal() throws Exception {
+        try (Socket socket = openSession()) {
+            String bind = "B\0f\0\0\0\0\0\0\0";
+            String execute = "E\0\0\0\0\0";
+            sendQuery(socket, "DECLARE c CURSOR FOR SELECT 1");
+            sendMessages(socket, "Pf\0FETCH c\0\0\0", bind, "DP\0", execute, "S");
+            sendQuery(socket, "CLOSE c; DECLARE c CURSOR FOR SELECT 'text'");
+            sendMessages(socket, bind, execute, "S", bind, "DP\0", execute, "S", "X");
+
+            assertThat(readStates(socket)).containsExactly("0A000");
+        }
+    }
 }

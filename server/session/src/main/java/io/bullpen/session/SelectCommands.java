@@ -1,5 +1,8 @@
 package io.bullpen.session;
 
+import io.bullpen.session.value.MemoryCharge;
+import java.util.function.LongConsumer;
+import java.util.Iterator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -49,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 final class SelectCommands {
     private static final int TOPIC_READER_MEBIBYTES = 2;
     private static final int SORT_MEBIBYTES = 32;
+
+/** The primary key and the map entry by which the newest version of a reference row is found. */
+private static final int REFERENCE_ROW_BYTES = 128;
 
     /** Covers the replays of a statement, and the boxed rows or keys that it holds besides. */
     private static final int INSPECTION_MEBIBYTES = QueryPreview.MAX_MEBIBYTES + 48;
@@ -157,21 +163,42 @@ final class SelectCommands {
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         if (select.needsOperators()) {
             mebibytes = QueryPreview.MAX_MEBIBYTES;
-        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
+        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty() && !catalog.references().containsKey(source.name())) {
             mebibytes = 0;
         }
         return budget.openGrowingCursor(
-                mebibytes, reservation -> select.transformRows(openStoredRows(catalog, source.name()), reservation));
+                mebibytes, reservation -> {
+            // A cursor or portal retains the last batch.
+            MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
+            return select.transformRows(openStoredRows(catalog, source.name(), reservation), reservation).mapBatches(batch -> {
+                batchMemory.setBytes(batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
+                return batch;
+            });
+        });
     }
 
-    private ResultCursor<List<@Nullable Object>> openStoredRows(Catalog catalog, String name)
+    private static ResultCursor<List<@Nullable Object>> openReferenceRows(ReferenceEntry reference, LongConsumer reservation) {
+        reservation.accept(REFERENCE_ROW_BYTES * reference.boundRowCount());
+        Iterator<List<@Nullable Object>> rows = reference.iterateNewestRows();
+        return () -> {
+            List<List<@Nullable Object>> batch = new ArrayList<>();
+            long byteCount = 0;
+            while (rows.hasNext() && batch.size() < ResultCursor.BATCH_SIZE && byteCount < ResultCursor.BATCH_BYTES) {
+                batch.add(rows.next());
+                byteCount += MemoryCharge.estimateBytes(batch.getLast());
+            }
+            return batch;
+        };
+    }
+
+    private ResultCursor<List<@Nullable Object>> openStoredRows(Catalog catalog, String name, LongConsumer reservation)
             throws InterruptedException {
         if (name.equals(BoundedQuery.NO_TABLE)) {
             return ResultCursor.of(List.of(List.of()));
         }
         ReferenceEntry reference = catalog.references().get(name);
         if (reference != null) {
-            return ResultCursor.of(TableVersion.ofNewest(reference).listRows());
+            return openReferenceRows(reference, reservation);
         }
         Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
         return entry.isPresent()

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -160,8 +161,8 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         while (rows.size() < BATCH_SIZE && byteCount < BATCH_BYTES) {
             RecordCursor record = reader.readRecord();
             if (record != null) {
-                byteCount += record.getValueLength();
                 rows.add(decodeRow(record));
+ byteCount += MemoryCharge.estimateBytes(rows.getLast());
             } else if (!rows.isEmpty() || reader.isFinished()) {
                 break;
             } else {

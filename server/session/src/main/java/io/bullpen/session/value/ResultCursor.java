@@ -12,7 +12,7 @@ public interface ResultCursor<T> extends AutoCloseable {
     /** The most rows that a cursor over a topic decodes at once. */
     int BATCH_SIZE = 1024;
 
-    /** The encoded bytes after which such a cursor ends a batch. */
+    /** The bytes after which such a cursor ends a batch. */
     int BATCH_BYTES = 1 << 20;
 
     static <T> ResultCursor<T> of(List<T> elements) {
