@@ -146,7 +146,8 @@ public final class SqlScript {
     public static Set<Token> findLiteralParameters(String script) {
         List<Token> tokens = streamTokens(script + "\n;").toList();
         Set<Token> placeholders = new HashSet<>();
-        // The nesting depths that are within a list of GROUP BY, ORDER BY or DISTINCT ON, where only a plain number is a position.
+        // The nesting depths that are within a list of GROUP BY, ORDER BY or DISTINCT ON, where only a plain number is
+        // a position.
         Set<Integer> listDepths = new HashSet<>();
         int depth = 0;
         for (int index = 1; index < tokens.size() - 1; index++) {
@@ -155,15 +156,17 @@ public final class SqlScript {
             Token next = tokens.get(index + 1);
             if (token.matches("(")) {
                 depth++;
-                if (index > 1 && previous.matches("on") && tokens.get(index - 2).matches("distinct")) { listDepths.add(depth); }
-            } else if (token.matches(")")) { listDepths.remove(depth--);
+                if (index > 1 && previous.matches("on") && tokens.get(index - 2).matches("distinct")) {
+                    listDepths.add(depth);
+                }
+            } else if (token.matches(")")) {
+                listDepths.remove(depth--);
             } else if (token.matches("select")) {
                 listDepths.remove(depth);
             } else if (token.matches("by")) {
                 listDepths.add(depth);
             } else if (token.kind() == Token.Kind.PARAMETER
-                    && (requiresLiteral(previous, next)
-                            || isListTerm(tokens, index, depth, listDepths))) {
+                    && (requiresLiteral(previous, next) || isListTerm(tokens, index, depth, listDepths))) {
                 placeholders.add(token);
             }
         }

@@ -1,16 +1,16 @@
 package io.bullpen.catalog;
 
-import java.util.function.BiFunction;
-import java.util.Iterator;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +52,15 @@ public record ReferenceEntry(
 
     /** Returns an upper bound on the number of rows of the newest version. */
     public long boundRowCount() {
-        return listEffectiveChanges(Long.MAX_VALUE).stream().mapToLong(change -> Math.max(0, change.upsertedRows().size() - change.deletedRows().size())).sum();
+        return listEffectiveChanges(Long.MAX_VALUE).stream()
+                .mapToLong(change -> Math.max(
+                        0, change.upsertedRows().size() - change.deletedRows().size()))
+                .sum();
     }
 
-    private <T> void updateRows(Map<List<Object>, T> rows, List<Change> laterChanges,
+    private <T> void updateRows(
+            Map<List<Object>, T> rows,
+            List<Change> laterChanges,
             BiFunction<List<@Nullable String>, List<@Nullable Object>, T> valueSelector) {
         for (Change change : laterChanges) {
             if (change.truncate()) {

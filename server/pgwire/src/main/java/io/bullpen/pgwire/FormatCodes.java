@@ -23,5 +23,7 @@ record FormatCodes(List<Integer> codes) {
         return !codes.isEmpty() && codes.get(codes.size() == 1 ? 0 : index) == 1;
     }
 
-    boolean appliesToAnyCount() { return codes.size() <= 1; }
+    boolean appliesToAnyCount() {
+        return codes.size() <= 1;
+    }
 }

@@ -23,7 +23,7 @@ final class Portal implements AutoCloseable {
     private @Nullable Result result;
     private boolean suspended;
     private boolean failed;
- private boolean needsDescription;
+    private boolean needsDescription;
 
     /** Creates a portal for {@code action}, which is null for SQL text without a statement. */
     Portal(Execution.@Nullable Action action, RowFormat format, UnaryOperator<QueryException> errorMapper) {
@@ -33,7 +33,9 @@ final class Portal implements AutoCloseable {
     }
 
     /** Makes an Execute fail unless a Describe precedes it, because the client may have cached other columns. */
-    void requireDescription() { needsDescription = true; }
+    void requireDescription() {
+        needsDescription = true;
+    }
 
     /** Returns the format for the answer to a Describe message. */
     RowFormat getFormat() {

@@ -32,7 +32,7 @@ final class PreparedCommand {
     private final SqlSession session;
     private final SqlTemplate template;
     private final boolean mayReturnRows;
- private final boolean isFetch;
+    private final boolean isFetch;
     private final long tokenBytes;
     private final List<BoundParameter> parameters = new ArrayList<>();
 
@@ -42,15 +42,15 @@ final class PreparedCommand {
     /** The names and types of the columns with the sample values, which change only with the catalog. */
     private @Nullable List<String> signature;
 
-/** True once the cursor of a {@code FETCH} has had other columns than at first. */
-private boolean cursorChanged;
+    /** True once the cursor of a {@code FETCH} has had other columns than at first. */
+    private boolean cursorChanged;
 
     PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes, long tokenBytes) {
         this.tokenBytes = tokenBytes;
         this.session = session;
         Token keyword = new Lexer(sql, 0).readToken();
         this.mayReturnRows = ROWLESS_KEYWORDS.stream().noneMatch(keyword::matches);
- this.isFetch = keyword.matches("fetch");
+        this.isFetch = keyword.matches("fetch");
         List<InferredParameter> inferred =
                 SqlScript.countParameters(sql) == 0 ? List.of() : session.inferParameters(sql);
         for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
@@ -101,7 +101,9 @@ private boolean cursorChanged;
     }
 
     private static List<String> computeSignature(List<Column> columns) {
-        return columns.stream().map(column -> column.name() + " " + WireType.ofColumn(column.type())).toList();
+        return columns.stream()
+                .map(column -> column.name() + " " + WireType.ofColumn(column.type()))
+                .toList();
     }
 
     private void checkSignature(List<Column> columns) {
@@ -125,7 +127,10 @@ private boolean cursorChanged;
                 cursorChanged |= !signature.equals(computeSignature(fetch.columns()));
                 // A client that sends a format for each column relies on the earlier description.
                 if (cursorChanged && resultFormats.appliesToAnyCount()) {
-                    Portal portal = new Portal(fetch.action(), new RowFormat(fetch.columns(), resultFormats, session.hasLocalTimeZone()), errorMapper);
+                    Portal portal = new Portal(
+                            fetch.action(),
+                            new RowFormat(fetch.columns(), resultFormats, session.hasLocalTimeZone()),
+                            errorMapper);
                     portal.requireDescription();
                     return portal;
                 }

@@ -248,7 +248,8 @@ class PreparedStatementTest {
     @Test
     void selectsDistinctRowsByThePositionInABigintParameter() throws SQLException {
         execute("INSERT INTO t (i) VALUES (8)");
-        PreparedStatement select = connection.prepareStatement("SELECT COUNT(*) FROM (SELECT DISTINCT ON (?) i FROM t)");
+        PreparedStatement select =
+                connection.prepareStatement("SELECT COUNT(*) FROM (SELECT DISTINCT ON (?) i FROM t)");
         select.setLong(1, 1);
         assertThat(readValue(select.executeQuery())).isEqualTo("2");
     }

@@ -1,8 +1,5 @@
 package io.bullpen.session;
 
-import io.bullpen.session.value.MemoryCharge;
-import java.util.function.LongConsumer;
-import java.util.Iterator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -15,7 +12,6 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
@@ -32,6 +28,7 @@ import io.bullpen.session.read.TimeConditions;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
 import io.bullpen.session.status.StatusViews;
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlScript;
@@ -41,11 +38,13 @@ import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@code SELECT}, {@code SUBSCRIBE}, {@code EXPLAIN RESULT} and {@code COMPARE QUERY}: chooses the source of their rows. */
@@ -53,8 +52,8 @@ final class SelectCommands {
     private static final int TOPIC_READER_MEBIBYTES = 2;
     private static final int SORT_MEBIBYTES = 32;
 
-/** The primary key and the map entry by which the newest version of a reference row is found. */
-private static final int REFERENCE_ROW_BYTES = 128;
+    /** The primary key and the map entry by which the newest version of a reference row is found. */
+    private static final int REFERENCE_ROW_BYTES = 128;
 
     /** Covers the replays of a statement, and the boxed rows or keys that it holds besides. */
     private static final int INSPECTION_MEBIBYTES = QueryPreview.MAX_MEBIBYTES + 48;
@@ -163,21 +162,25 @@ private static final int REFERENCE_ROW_BYTES = 128;
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         if (select.needsOperators()) {
             mebibytes = QueryPreview.MAX_MEBIBYTES;
-        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty() && !catalog.references().containsKey(source.name())) {
+        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()
+                && !catalog.references().containsKey(source.name())) {
             mebibytes = 0;
         }
-        return budget.openGrowingCursor(
-                mebibytes, reservation -> {
+        return budget.openGrowingCursor(mebibytes, reservation -> {
             // A cursor or portal retains the last batch.
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
-            return select.transformRows(openStoredRows(catalog, source.name(), reservation), reservation).mapBatches(batch -> {
-                batchMemory.setBytes(batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
-                return batch;
-            });
+            return select.transformRows(openStoredRows(catalog, source.name(), reservation), reservation)
+                    .mapBatches(batch -> {
+                        batchMemory.setBytes(batch.stream()
+                                .mapToLong(MemoryCharge::estimateBytes)
+                                .sum());
+                        return batch;
+                    });
         });
     }
 
-    private static ResultCursor<List<@Nullable Object>> openReferenceRows(ReferenceEntry reference, LongConsumer reservation) {
+    private static ResultCursor<List<@Nullable Object>> openReferenceRows(
+            ReferenceEntry reference, LongConsumer reservation) {
         reservation.accept(REFERENCE_ROW_BYTES * reference.boundRowCount());
         Iterator<List<@Nullable Object>> rows = reference.iterateNewestRows();
         return () -> {

@@ -1,12 +1,12 @@
 package io.bullpen.session;
 
-import io.bullpen.session.value.MemoryCharge;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
+import io.bullpen.session.value.MemoryCharge;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,15 +69,21 @@ class ReadMemoryTest extends SessionFixture {
     @ValueSource(strings = {"SELECT * FROM symbols", "SUBSCRIBE wide FROM EARLIEST"})
     void keepsABatchWithinTheReservationOfItsReader(String sql) throws InterruptedException {
         execute(CREATE_SYMBOLS);
-        copyData("COPY symbols FROM STDIN WITH (FORMAT csv)", IntStream.range(0, 20_000).mapToObj("S%d,x,1\n"::formatted).collect(Collectors.joining()));
+        copyData(
+                "COPY symbols FROM STDIN WITH (FORMAT csv)",
+                IntStream.range(0, 20_000).mapToObj("S%d,x,1\n"::formatted).collect(Collectors.joining()));
         String columns = IntStream.range(0, 200).mapToObj("1 AS c%d"::formatted).collect(Collectors.joining(", "));
-        execute("CREATE QUERY wide WITH ('format' = 'avro', 'partitions' = 1) AS SELECT %s FROM trades".formatted(columns));
+        execute("CREATE QUERY wide WITH ('format' = 'avro', 'partitions' = 1) AS SELECT %s FROM trades"
+                .formatted(columns));
         for (int row = 0; row < 1100; row++) {
             appendValue("bullpen.results.wide", 0, "\2".repeat(200));
         }
 
         try (var cursor = ((Result.Rows) execute(sql)).cursor()) {
-            assertThat(cursor.readBatch().stream().mapToLong(MemoryCharge::estimateBytes).sum()).isBetween(1L, 2L << 20);
+            assertThat(cursor.readBatch().stream()
+                            .mapToLong(MemoryCharge::estimateBytes)
+                            .sum())
+                    .isBetween(1L, 2L << 20);
         }
     }
 }

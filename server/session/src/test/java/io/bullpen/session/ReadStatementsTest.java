@@ -296,4 +296,15 @@ class ReadStatementsTest extends SessionFixture {
             appendValue("bullpen.results.q", value % 2, "{\"symbol\":\"A\",\"n\":%d}".formatted(value));
         }
     }
+
+    @Test
+    void prefersAnInputColumnToAnAliasWithinASortExpression() throws InterruptedException {
+        appendResults(1, 3);
+
+        assertThat(queryRows("SELECT -n AS n FROM q ORDER BY n + 0")).containsExactly("-1", "-2");
+        assertThat(queryRows("SELECT -n AS n FROM q ORDER BY n")).containsExactly("-2", "-1");
+        assertThat(queryRows("SELECT -n AS m FROM q ORDER BY m + 0")).containsExactly("-2", "-1");
+        assertThat(queryRows("SELECT -SUM(n) AS n FROM q GROUP BY n % 2 ORDER BY n + 0"))
+                .containsExactly("-2", "-1");
+    }
 }

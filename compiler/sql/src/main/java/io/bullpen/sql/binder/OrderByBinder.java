@@ -9,6 +9,8 @@ import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -17,6 +19,7 @@ import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the ORDER BY of a SELECT that runs once. A term that its result columns cannot express becomes a further column. */
 final class OrderByBinder {
@@ -33,16 +36,56 @@ final class OrderByBinder {
         binder = new ExpressionBinder(context, NameScope.declareColumns(context, "", plan.columns()));
     }
 
-    /** Appends those terms to the select list. Returns true if there are any, so that the query must be bound again. */
-    boolean selectMissingTerms() {
+    /**
+     * Appends those terms to the select list. Returns true if there are any, so that the query must be bound again.
+     *
+     * @param queryBinder binds the query with its current select list
+     */
+    boolean selectMissingTerms(Runnable queryBinder) {
         if (!(query instanceof SqlSelect select) || select.isDistinct()) {
             return false;
         }
-        terms.stream().map(SqlNodes::unwrapSortTerm).filter(this::isMissing).forEach(missingTerms::add);
-        List<SqlNode> items = new ArrayList<>(select.getSelectList());
-        items.addAll(missingTerms);
-        select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
+        terms.stream()
+                .map(SqlNodes::unwrapSortTerm)
+                .filter(term -> isMissing(term) || needsShadowedColumn(select, term, queryBinder))
+                .forEach(missingTerms::add);
+        appendItems(select, missingTerms);
         return !missingTerms.isEmpty();
+    }
+
+    /** As in PostgreSQL, a name within an expression means an input column before it means an alias. */
+    private static boolean needsShadowedColumn(SqlSelect select, SqlNode term, Runnable queryBinder) {
+        SqlNodeList items = select.getSelectList();
+        if (!(term instanceof SqlCall) || !containsAlias(term, items)) {
+            return false;
+        }
+        appendItems(select, List.of(term));
+        try {
+            queryBinder.run();
+            return true;
+        } catch (QueryException _) {
+            return false;
+        } finally {
+            select.setSelectList(items);
+        }
+    }
+
+    private static boolean containsAlias(@Nullable SqlNode node, SqlNodeList items) {
+        return switch (node) {
+            case SqlIdentifier name ->
+                items.stream()
+                        .anyMatch(item -> item.getKind() == SqlKind.AS
+                                && name.equalsDeep(((SqlCall) item).operand(1), Litmus.IGNORE));
+            case SqlCall call -> call.getOperandList().stream().anyMatch(operand -> containsAlias(operand, items));
+            case SqlNodeList list -> list.stream().anyMatch(element -> containsAlias(element, items));
+            case null, default -> false;
+        };
+    }
+
+    private static void appendItems(SqlSelect select, List<SqlNode> addedItems) {
+        List<SqlNode> items = new ArrayList<>(select.getSelectList());
+        items.addAll(addedItems);
+        select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
     }
 
     /** Returns the keys over the columns of {@code plan}, which include the appended terms. */

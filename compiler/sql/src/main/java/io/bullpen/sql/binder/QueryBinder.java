@@ -56,7 +56,9 @@ final class QueryBinder {
         var _ = context.resolveDistinctOn(ordered.query, ordered.orderList);
         LogicalPlan visible = buildPlan(bindRelation(ordered.query, tables));
         OrderByBinder orderBinder = new OrderByBinder(context, ordered, visible);
-        LogicalPlan plan = orderBinder.selectMissingTerms() ? buildPlan(bindRelation(ordered.query, tables)) : visible;
+        LogicalPlan plan = orderBinder.selectMissingTerms(() -> bindRelation(ordered.query, tables))
+                ? buildPlan(bindRelation(ordered.query, tables))
+                : visible;
         return new BoundedQuery(
                 plan,
                 visible.columns(),

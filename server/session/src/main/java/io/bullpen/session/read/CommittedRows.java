@@ -1,6 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -16,6 +15,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.Table;
+import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
@@ -162,7 +162,7 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
             RecordCursor record = reader.readRecord();
             if (record != null) {
                 rows.add(decodeRow(record));
- byteCount += MemoryCharge.estimateBytes(rows.getLast());
+                byteCount += MemoryCharge.estimateBytes(rows.getLast());
             } else if (!rows.isEmpty() || reader.isFinished()) {
                 break;
             } else {
