@@ -8,6 +8,6 @@ With a finer key, 50 of 100 rows were in no session, and with a coarser one in t
 although a session's end also depends on which rows belong to it.
 
 A replacement that changes a session's keys, or a filter below it, is now refused unless `'state' = 'empty'`. That includes a filter on the key alone, which would be safe.
-A changed join below `SESSION` is not compared, and has not been tried.
+[N50](N50-session-input-replacement-loses-rows.md) extends it to joins and unions.
 
 The test failed before the change, and the reproduction passes on real processes after it.

@@ -13,23 +13,17 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
-import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.SessionSignature;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE OR REPLACE QUERY}: a changed plan becomes a new version, which continues on the same topic. */
@@ -129,12 +123,12 @@ final class QueryReplacement {
         if (!CutTimes.haveEqualSessionGaps(oldPlan, draft.plan())) {
             throw refuseChange("session gap", formatSessionGaps(oldPlan), formatSessionGaps(draft.plan()));
         }
-        Set<List<?>> oldInputs = collectSessionInputs(oldPlan);
-        Set<List<?>> newInputs = collectSessionInputs(draft.plan());
+        Set<Object> oldInputs = SessionSignature.describeInputs(oldPlan);
+        Set<Object> newInputs = SessionSignature.describeInputs(draft.plan());
         if (!oldInputs.containsAll(newInputs) && !newInputs.containsAll(oldInputs)) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "a replacement of a query cannot change the keys or the filters of its sessions, because open sessions would be"
+                    "a replacement of a query cannot change the joins, the keys or the filters of its sessions, because open sessions would be"
                             + " omitted or repeated; add WITH ('state' = 'empty') to accept that");
         }
     }
@@ -153,25 +147,6 @@ final class QueryReplacement {
                             "the join delay falls from %s to %s, so 'state' = 'empty' discards the waiting left rows within the difference"
                                     .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
         }
-    }
-
-    /** Returns what determines the ends of each node's sessions, besides the gap. */
-    private static Set<List<?>> collectSessionInputs(LogicalPlan plan) {
-        Set<List<?>> inputs = new HashSet<>();
-        for (LogicalNode node : plan.listNodes()) {
-            if (node instanceof SessionAggregateNode session) {
-                inputs.add(List.of(
-                        session.keys().stream().map(NamedExpression::expression).collect(Collectors.toSet()),
-                        streamPredicates(session).toList()));
-            }
-        }
-        return inputs;
-    }
-
-    private static Stream<Expression> streamPredicates(LogicalNode node) {
-        return Stream.concat(
-                node instanceof FilterNode filter ? Stream.of(filter.predicate()) : Stream.empty(),
-                node.getInputs().stream().flatMap(QueryReplacement::streamPredicates));
     }
 
     private static String formatSessionGaps(LogicalPlan plan) {

@@ -6,6 +6,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.StreamEntry;
@@ -57,8 +58,8 @@ public final class ReferenceChanges {
     }
 
     /**
-     * A change moves all later ones to its own time. That is right only for those that lie beyond the records of the readers'
-     * streams. Any other one has applied on time, even if no remaining reader has reached it.
+     * A change moves all later ones to its own time. That is right only for those that lie beyond both the clock and the
+     * records of the readers' streams. Any other one has applied on time, even if no remaining reader has reached it.
      */
     private static CompletableFuture<Long> findEarliestNanos(
             ChangeContext context, ReferenceEntry entry, Function<StreamEntry, StreamTail> tails) {
@@ -75,6 +76,11 @@ public final class ReferenceChanges {
                         .anyMatch(dataflow -> lastNanos <= status.findPublishedNanos(dataflow) + MAX_DEFERRAL_NANOS)) {
             return CompletableFuture.completedFuture(lastNanos);
         }
+        long nowNanos = context.control().raiseToWorkerClock(context.getNowNanos());
+        long lastPastNanos = entry.changes().stream()
+                .mapToLong(ReferenceEntry.Change::timeNanos)
+                .filter(timeNanos -> timeNanos <= nowNanos + MAX_DEFERRAL_NANOS)
+                .reduce(Long.MIN_VALUE, Math::max);
         return Futures.collectAll(dataflows.stream()
                         .flatMap(dataflow -> catalog.listStreams(dataflow).stream())
                         .distinct()
@@ -83,7 +89,8 @@ public final class ReferenceChanges {
                                 // A source that cannot be read may have records of any time.
                                 .exceptionally(_ -> Long.MAX_VALUE))
                         .toList())
-                .thenApply(latestTimes -> Math.min(Math.max(lastNanos, gapEndNanos), Collections.max(latestTimes)));
+                .thenApply(latestTimes -> Math.max(
+                        lastPastNanos, Math.min(Math.max(lastNanos, gapEndNanos), Collections.max(latestTimes))));
     }
 
     /** Until a resumed reader has passed its gap, its dataflow's cut does not cover the results from before that gap. */
@@ -108,8 +115,14 @@ public final class ReferenceChanges {
                                 > status.findPublishedNanos(CatalogLookup.getDataflow(context.catalog(), query)))
                 .map(QueryEntry::dataflowId)
                 .collect(Collectors.toSet());
+        // A reader that is catching up has yet to process rows that precede the statement.
+        Set<QueryGroup> heldGroups = context.catalog().dataflows().values().stream()
+                .filter(dataflow -> heldIds.contains(dataflow.id()))
+                .map(DataflowEntry::getGroup)
+                .collect(Collectors.toSet());
         return context.recordAtCut(
-                new ClusterControl.Hold.Steps(dataflow -> heldIds.contains(dataflow.id())),
+                new ClusterControl.Hold.Steps(
+                        dataflow -> !dataflow.isSideOutputPass() && heldGroups.contains(dataflow.getGroup())),
                 (latest, earliestCutNanos) -> {
                     long timeNanos = listReaders(latest, table).stream()
                             .filter(query -> !heldIds.contains(query.dataflowId()))

@@ -322,6 +322,35 @@ class QuerySuccessionTest extends SuccessionFixture {
         assertEachRowHasOneResult(1);
     }
 
+    @Test
+    void refusesToChangeAJoinOrUnionBelowASession() {
+        String all = "SELECT name AS k, 1 AS amount, event_time FROM events";
+        execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, lot INT)");
+        execute("CREATE QUERY actual AS " + formatSessions(all));
+
+        assertThatThrownBy(() -> replaceQuery(formatSessions(all + " JOIN names USING (name)")))
+                .hasMessageContaining("of its sessions");
+        replaceQuery(formatSessions(all.replace("1 AS", "lot AS") + " LEFT JOIN names USING (name)"));
+
+        resetQuery(formatSessions(all + " UNION ALL " + all));
+        assertThatThrownBy(() -> replaceQuery(formatSessions(all + " UNION ALL " + all.replace("name", "UPPER(name)"))))
+                .hasMessageContaining("of its sessions");
+        replaceQuery(formatSessions(all + " UNION ALL " + all.replace("1 AS", "2 AS")));
+    }
+
+    @Test
+    void acceptsUnchangedSessionsOverAJoinAfterAnAddedColumn() {
+        String joined = formatSessions("SELECT l.name AS k, 1 AS amount, l.event_time FROM events l ASOF JOIN events r"
+                + " ON l.name = r.name AND l.event_time > r.event_time WHERE l.name >= r.name");
+        execute("CREATE QUERY actual AS " + joined);
+        execute("ALTER TABLE events ADD COLUMN unused BIGINT");
+
+        replaceQuery(joined.replace("1 AS", "r.unused AS"));
+
+        assertThatThrownBy(() -> replaceQuery(joined.replace("WHERE", "TOLERANCE INTERVAL '1' SECOND WHERE")))
+                .hasMessageContaining("of its sessions");
+    }
+
     private static String formatMarkouts(int... delaySeconds) {
         return formatUnion(IntStream.of(delaySeconds)
                 .mapToObj(delay -> formatJoin(ROWS, ROWS, delay))
@@ -351,5 +380,12 @@ class QuerySuccessionTest extends SuccessionFixture {
                 .filter(index -> totals.get(index) != totals.get(index - 1) + 1)
                 .mapToObj(totals::get)
                 .toList();
+    }
+
+    private static String formatSessions(String input) {
+        return """
+                WITH x AS (%s) SELECT k, SUM(amount) AS total
+                FROM SESSION(TABLE x PARTITION BY k, DESCRIPTOR(event_time), INTERVAL '5' SECOND)
+                GROUP BY k, window_start, window_end""".formatted(input);
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,9 +88,49 @@ class ReferenceChangeTest extends CatchUpFixture {
                 .isGreaterThanOrEqualTo(committedNanos);
     }
 
+    @Test
+    void appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderResumes() {
+        execute("CREATE QUERY other AS SELECT name FROM events");
+        execute("CREATE OR REPLACE QUERY live WITH ('max-output-rate' = '1') AS "
+                + getProgress("live").entry().sql());
+        execute("DROP QUERY batch");
+        runFeed(3000);
+        setRevision("r2");
+        runFeed(30_000);
+        long committedNanos = getProgress("other").progress().getCommittedNanos();
+        execute("ALTER QUERY live RESUME WITH ('max-output-rate' = 'unlimited')");
+
+        setRevision("r3");
+
+        assertThat(listChangeTimes().getLast()).isGreaterThanOrEqualTo(committedNanos);
+    }
+
+    @Test
+    void keepsTheTimesOfChangesThatADelayedFeedHasYetToReach() {
+        createStream("delayed");
+        execute("CREATE QUERY behind AS SELECT revision FROM delayed JOIN names USING (name)");
+        execute("ALTER TABLE delayed ADVANCE WATERMARK TO TIMESTAMP '%s'".formatted(formatTime(-900_000)));
+        execute("DROP QUERY batch");
+        runFeed(3000);
+        setRevision("r2");
+        execute("DROP QUERY live");
+        runFeed(3000);
+        List<Long> expected = listChangeTimes();
+
+        setRevision("r3");
+
+        assertThat(listChangeTimes().subList(0, expected.size())).isEqualTo(expected);
+    }
+
     private void setRevision(String revision) {
         RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", revision)));
         simulator.awaitResult(
                 cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+    }
+
+    private List<Long> listChangeTimes() {
+        return getCatalog().references().get("names").changes().stream()
+                .map(ReferenceEntry.Change::timeNanos)
+                .toList();
     }
 }

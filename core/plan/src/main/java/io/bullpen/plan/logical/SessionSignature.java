@@ -1,0 +1,103 @@
+package io.bullpen.plan.logical;
+
+import io.bullpen.plan.expression.Call;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Describes what determines the ends of a plan's sessions, besides the gap: the rows that reach them, and their keys. The
+ * descriptions serve only for comparison. A node without a case of its own contributes its whole {@link PlanSignature}.
+ */
+public final class SessionSignature {
+    private SessionSignature() {}
+
+    /** Returns one element for each distinct input of the sessions in {@code plan}. */
+    public static Set<Object> describeInputs(LogicalPlan plan) {
+        return plan.listNodes(SessionAggregateNode.class).stream()
+                .map(session -> List.of(
+                        describeRows(session.input()),
+                        session.keys().stream()
+                                .map(key -> describeValue(session.input(), key.expression()))
+                                .collect(Collectors.toSet())))
+                .collect(Collectors.toSet());
+    }
+
+    private static Object describeRows(LogicalNode node) {
+        return switch (node) {
+            case ScanNode scan -> scan.table().name();
+            case ProjectNode _, OverNode _ -> describeRows(node.getInputs().getFirst());
+            case LookupJoinNode join ->
+                join.outer() ? describeRows(join.input()) : List.of(describeRows(join.input()), describeLookup(join));
+            case FilterNode filter ->
+                List.of(describeRows(filter.input()), describeValue(filter.input(), filter.predicate()));
+            case WindowAggregateNode aggregate ->
+                List.of(
+                        describeRows(aggregate.input()),
+                        aggregate.window(),
+                        aggregate.keys().stream()
+                                .map(key -> describeValue(aggregate.input(), key.expression()))
+                                .toList());
+            case UnionNode union ->
+                union.inputs().stream().map(SessionSignature::describeRows).toList();
+            default -> listTokens(node, List.of());
+        };
+    }
+
+    /** Describes {@code value} of each row that {@code node} produces, without the names of intermediate columns. */
+    private static Object describeValue(LogicalNode node, Expression value) {
+        if (value instanceof Call call) {
+            return List.of(
+                    call.function(),
+                    call.type(),
+                    call.arguments().stream()
+                            .map(argument -> describeValue(node, argument))
+                            .toList());
+        }
+        if (!(value instanceof ColumnReference column)) {
+            return value;
+        }
+        return switch (node) {
+            case ScanNode _ -> column;
+            case ProjectNode project -> describeColumn(project, project.columns(), column);
+            case WindowAggregateNode aggregate -> describeColumn(aggregate, aggregate.keys(), column);
+            case LookupJoinNode join
+            when join.columnNames().contains(column.name()) ->
+                List.of(describeLookup(join), join.columnNames().indexOf(column.name()));
+            case LookupJoinNode _, FilterNode _ ->
+                describeValue(node.getInputs().getFirst(), column);
+            case OverNode over
+            when over.calls().stream().noneMatch(call -> call.aggregate().name().equals(column.name())) ->
+                describeValue(over.input(), column);
+            case UnionNode union ->
+                union.inputs().stream()
+                        .map(input -> describeValue(input, column))
+                        .toList();
+            default -> describeColumn(node, List.of(), column);
+        };
+    }
+
+    /** {@code definitions} are the columns that {@code node} computes from single rows of its input. */
+    private static Object describeColumn(LogicalNode node, List<NamedExpression> definitions, ColumnReference column) {
+        return definitions.stream()
+                .filter(definition -> definition.name().equals(column.name()))
+                .findFirst()
+                .map(definition -> describeValue(node.getInputs().getFirst(), definition.expression()))
+                .orElseGet(() -> listTokens(node, List.of(new NamedExpression("value", column))));
+    }
+
+    private static Object describeLookup(LookupJoinNode join) {
+        return List.of(
+                join.table(),
+                join.keys().stream()
+                        .map(key -> describeValue(join.input(), key))
+                        .toList());
+    }
+
+    private static Object listTokens(LogicalNode node, List<NamedExpression> columns) {
+        return PlanSignature.listTokens(new LogicalPlan(new ProjectNode(node, columns), List.of()));
+    }
+}
