@@ -26,3 +26,5 @@ costs one delay of a second: the test rejects 40,000 records within 5 s, and fai
 and if the 16 lowest other IDs do not exist (`rejectsNoRecordWhoseSchemaAListingOmits`). The listing was tested against mocks, not against a real registry.
 
 A registry without a listing, such as the script's, is as slow as before. Its answer about one ID says nothing about another, so each skipped request could reject a valid record.
+
+At load averages of 21 to 28 on 8 cores, the unchanged script still failed, with 2,560 of 5,000 records rejected after 30 s. A copy whose registry lists its schemas rejected 100,000 within its 20 s, and ended with a latency of 0.8 s.

@@ -15,3 +15,5 @@ Early copies had stopped at 128 MiB, and `RetentionMonitor` took the first 16 Ki
 Both tests failed before. A burst that alone exceeds the limit can still lose its first records before anyone fetches them. That is a retention of under 30 s, which the guarantees exclude.
 
 The cost: a stalled cluster copies the whole backlog of such a topic after 5 s, as 0.2.0 did. The leader fetches about 8 MiB of further samples per second and topic at most, and none under an exceeded quota.
+
+The script passed its one run after the fix: 80,301 rows, all equal.
