@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import java.util.stream.Collectors;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -285,16 +287,11 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
-        return CompletableFuture.allOf(transactionalIds.stream()
-                .gather(Gatherers.windowFixed(groupSize))
-                .map(ids -> callOnIdleSession("fence the writers " + ids, session -> {
-                    new WriterFencer(session, atomicTopics).fenceWriters(ids);
-                    return ids;
-                }))
-                .toArray(CompletableFuture<?>[]::new));
+        return Futures.collectAll(transactionalIds.stream().gather(Gatherers.windowFixed(groupSize))
+                .map(ids -> callOnIdleSession("fence the writers " + ids, session -> new WriterFencer(session, atomicTopics).fenceWriters(ids))).toList()).thenApply(groups -> groups.stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 
     @Override

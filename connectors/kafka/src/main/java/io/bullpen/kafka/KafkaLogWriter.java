@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.producer.CommitFence;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes each commit as one Kafka transaction. */
 final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
-    private final String commitAction;
+    private final CommitFence fence;
+private final String commitAction;
     private ProducerIdentity producer;
     private boolean epochUsed;
 
@@ -41,7 +43,8 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         super(session, encoder);
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
-        producer = coordinator.initializeProducer();
+        fence = new CommitFence(session, coordinator);
+producer = coordinator.initializeProducer();
     }
 
     @Override
@@ -150,7 +153,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     }
 
     private void endTransaction() {
-        producer = coordinator.commitTransaction(producer);
+        producer = fence.commitTransaction(producer);
         epochUsed = true;
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import io.bullpen.expectation.ExpectedFailure;
+import java.util.HashMap;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +56,49 @@ class BrokerFailureTest {
                     log.createTopic("replicated", 1, Map.of()),
                     LogException.Reason.UNAVAILABLE,
                     "replication factor of 3");
+        }
+    }
+
+    @Test
+    void fencesWritersWhoseMarkersAwaitTheReplicasOfOneTopic() throws Exception {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
+            LogPartition healthy = cluster.createPartition("healthy");
+            LogPartition strict = new LogPartition("strict", 0);
+            try (var admin = cluster.openAdmin()) {
+                var topic = new NewTopic("strict", Map.of(0, List.of(0, 1, 2))).configs(Map.of("min.insync.replicas", "3"));
+                admin.createTopics(List.of(topic)).all().get();
+            }
+            cluster.awaitMetadata();
+            Map<String, LogWriter> writers = new HashMap<>();
+            for (String id : List.of("committed", "aborted")) {
+                writers.put(id, cluster.log.openWriter(id).join());
+                writers.get(id).append(List.of(encodeValues(healthy, List.of(id)), encodeValues(strict, List.of(id)))).join();
+            }
+            cluster.stopBroker(2);
+            writers.get("committed").commit(List.of()).join();
+
+            assertThat(cluster.log.fenceWriters(List.copyOf(writers.keySet()), List.of("healthy", "strict")).join()).containsExactly("strict");
+            assertThat(cluster.readValues(healthy)).containsExactly("committed");
+
+            cluster.startBroker(2);
+            assertThat(cluster.readValues(strict)).containsExactly("committed");
+            writers.forEach((id, writer) -> assertFails(writer.commit(List.of(encodeValues(healthy, List.of("stale")))), Reason.FENCED, id));
+            assertThat(cluster.readValues(healthy)).containsExactly("committed");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "F52", message = "fencing beside a partition without a leader")
+    void fencesAWriterWhileOneTopicHasNoLeader() throws Exception {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
+            LogPartition healthy = cluster.createPartition("healthy");
+            try (var admin = cluster.openAdmin()) {
+                admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(2))))).all().get();
+            }
+            cluster.log.openWriter("writer").join().commit(List.of(encodeValues(healthy, List.of("first")))).join();
+            cluster.stopBroker(2);
+            assertThat(cluster.log.fenceWriters(List.of("writer"), List.of("healthy", "single")))
+                    .as("fencing beside a partition without a leader").succeedsWithin(Duration.ofSeconds(15));
         }
     }
 

@@ -1,5 +1,12 @@
 package io.bullpen.kafka;
 
+import io.bullpen.expectation.ExpectedFailure;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.utils.Utils;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,7 +86,7 @@ class TransactionSafetyTest {
     static void startCluster(short transactionVersion, @TempDir Path directory) throws Exception {
         cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
-                .withProperties(Map.of("transaction.partition.verification.enable", "false"))));
+                .withProperties(Map.of("transaction.partition.verification.enable", "false", "producer.id.expiration.check.interval.ms", "50"))));
         try (var admin = cluster.openAdmin()) {
             var update = new FeatureUpdate(transactionVersion, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
             admin.updateFeatures(Map.of("transaction.version", update), new UpdateFeaturesOptions())
@@ -162,23 +169,60 @@ class TransactionSafetyTest {
     void completesASplitTransactionThatTimesOutDuringTheFencing(int responseNumber) {
         markerCoordinatorAge = 1;
         splitTransaction(partitions.getLast());
-        AtomicInteger responseCount = new AtomicInteger();
-        MemoryPool memory = new SimpleMemoryPool(1 << 30, 1 << 24, false, null) {
-            @Override
-            public ByteBuffer tryAllocate(int byteCount) {
-                if (responseCount.incrementAndGet() == responseNumber) {
-                    tryAbortTransaction();
-                    cluster.readValues(partitions.getFirst());
-                }
-                return super.tryAllocate(byteCount);
-            }
-        };
-
-        try (BrokerSession fencerSession = cluster.openSession(memory)) {
-            new WriterFencer(fencerSession, List.of(name)).fenceWriters(List.of(name));
-        }
-
+        fenceWithInterruption(responseNumber, () -> {
+            tryAbortTransaction();
+            cluster.readValues(partitions.getFirst());
+        });
         assertValues("second", "third");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void completesATransactionThatIsSplitWhileTheFencerIsPaused(int responseNumber) {
+        fenceWithInterruption(responseNumber, () -> {
+            splitTransaction(partitions.getLast());
+            abortTransaction();
+            cluster.readValues(partitions.getFirst());
+            Utils.sleep(1100);
+        });
+        assertValues("second", "third");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesASplitTransactionWhoseProducerHasExpired(boolean hasInterruptedRepair) throws Exception {
+        commitValue("first");
+        splitTransaction(partitions.getLast());
+        abortTransaction();
+        cluster.readValues(partitions.getFirst());
+        if (hasInterruptedRepair) {
+            session.runWithRetries(() -> session.callAnyBroker(buildInitRequest(59_999), InitProducerIdResponse.class).error().maybeThrow());
+        }
+        expireProducers();
+        fenceWriter();
+        assertValues("first", "second", "third");
+    }
+
+    /** Kafka answers for an expired transactional ID as for one that was never used. */
+    @Test
+    @ExpectedFailure(bug = "K6", message = "records of the split transaction")
+    void completesASplitTransactionWhoseIdHasExpired() {
+        splitTransaction(partitions.getLast());
+        abortTransaction();
+        cluster.log.fenceWriters(List.of(name + "-expired"), List.of(name)).join();
+        assertThat(cluster.readValues(partitions.getFirst())).as("records of the split transaction").containsExactly("second", "third");
+    }
+
+    /** The topic refuses the abort marker too, and Kafka does not repeat that. */
+    @Test
+    void namesATopicThatRefusesTimestampsAndFencesItsWriter() throws Exception {
+        LogPartition strict = cluster.createPartition(name + "-strict");
+        LogWriter writer = cluster.log.openWriter(name).join();
+        setConfiguration(ConfigResource.Type.TOPIC, strict.topic(), "message.timestamp.before.max.ms", "0");
+        Throwable failure = catchThrowable(writer.commit(List.of(encodeValues(partitions.getFirst(), List.of("aborted")), encodeValues(strict, List.of("refused"))))::join);
+        cluster.log.fenceWriters(List.of(name), List.of(name, strict.topic())).get(30, TimeUnit.SECONDS);
+        assertThat(failure).cause().hasFieldOrPropertyWithValue("topic", strict.topic());
+        assertValues();
     }
 
     @Test
@@ -357,5 +401,42 @@ class TransactionSafetyTest {
     private void assertValues(String... expected) {
         partitions.forEach(
                 partition -> assertThat(cluster.readValues(partition)).containsExactly(expected));
+    }
+
+    /** Runs {@code interruption} after the broker has sent response {@code responseNumber} to the fencer. */
+    private void fenceWithInterruption(int responseNumber, Runnable interruption) {
+        AtomicInteger responseCount = new AtomicInteger();
+        MemoryPool memory = new SimpleMemoryPool(1 << 30, 1 << 24, false, null) {
+            @Override
+            public ByteBuffer tryAllocate(int byteCount) {
+                if (responseCount.incrementAndGet() == responseNumber) {
+                    interruption.run();
+                }
+                return super.tryAllocate(byteCount);
+            }
+        };
+        try (BrokerSession fencerSession = cluster.openSession(memory)) {
+            new WriterFencer(fencerSession, List.of(name)).fenceWriters(List.of(name));
+        }
+    }
+
+    private void expireProducers() throws Exception {
+        setConfiguration(ConfigResource.Type.BROKER, "", "producer.id.expiration.ms", "1");
+        try (var admin = cluster.openAdmin()) {
+            var described = List.of(new TopicPartition(name, 0), new TopicPartition(name, 1));
+            while (admin.describeProducers(described).all().get().values().stream().anyMatch(state -> !state.activeProducers().isEmpty())) {
+                Utils.sleep(20);
+            }
+        } finally {
+            setConfiguration(ConfigResource.Type.BROKER, "", "producer.id.expiration.ms", "86400000");
+        }
+    }
+
+    private static void setConfiguration(ConfigResource.Type type, String resourceName, String key, String value) throws Exception {
+        try (var admin = cluster.openAdmin()) {
+            var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(type, resourceName), List.of(change))).all().get();
+        }
+        cluster.awaitMetadata();
     }
 }

@@ -78,7 +78,7 @@ final class DryRunLog implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         throw new UnsupportedOperationException("a dry run has no writers");
     }
 

@@ -1,5 +1,7 @@
 package io.bullpen.simulation;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
@@ -36,7 +38,12 @@ public final class SimulatedLog {
     private final Map<String, Long> retentionBytesByTopic = new HashMap<>();
     private final Set<String> createTimeTopics = new HashSet<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
-    private List<String> missingSafeguards = List.of();
+    private final Set<String> unavailableTopics = new HashSet<>();
+private final Map<String, SplitTransaction> splitsById = new HashMap<>();
+private final Map<String, String> blockingTopicsById = new HashMap<>();
+private boolean splitsNextTransaction;
+private int splitCount;
+private List<String> missingSafeguards = List.of();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
     private int maxThrottleMillis;
@@ -111,6 +118,24 @@ public final class SimulatedLog {
         } else {
             readOnlyTopics.add(name);
         }
+    }
+
+    /** While {@code available} is false, a write to topic {@code name} fails without naming it, as for a lack of replicas. */
+    public void setAvailable(String name, boolean available) {
+        if (available) {
+            unavailableTopics.remove(name);
+        } else {
+            unavailableTopics.add(name);
+        }
+    }
+
+    /** Commits the next transaction with several partitions in only some of them, as a crash of all brokers can. */
+    public void splitNextTransaction() {
+        splitsNextTransaction = true;
+    }
+
+    public int getSplitCount() {
+        return splitCount;
     }
 
     /** Creates a topic of an earlier simulation, with {@code offsets} by partition and as yet no records. */
@@ -337,9 +362,30 @@ public final class SimulatedLog {
         return getPartitions(partition.topic()).get(partition.index());
     }
 
+    /** Implements {@link LogService#fenceWriters} for one ID. */
+    List<String> fenceWriter(String transactionalId, List<String> atomicTopics) {
+        SplitTransaction split = splitsById.get(transactionalId);
+        if (split != null) {
+            split.repairTopics(atomicTopics, nextId++, simulator.getEpochMillis());
+        }
+        var _ = replaceProducer(transactionalId);
+        return Stream.ofNullable(blockingTopicsById.get(transactionalId)).filter(unavailableTopics::contains).toList();
+    }
+
+    CompletableFuture<Void> awaitTransactionEnds(List<String> transactionalIds) {
+        return CompletableFuture.allOf(transactionalIds.stream().flatMap(id -> Stream.ofNullable(producers.get(id)))
+                .filter(producer -> !producer.openPartitions.isEmpty()).map(producer -> producer.transactionEnd).toArray(CompletableFuture<?>[]::new));
+    }
+
+    boolean hasSplitTransaction(String transactionalId) {
+        return splitsById.containsKey(transactionalId);
+    }
+
     /** Fences the current producer of {@code transactionalId}, and returns its successor. */
     Producer replaceProducer(String transactionalId) {
-        Producer producer = new Producer(transactionalId);
+        // As in Kafka, a new epoch erases the record of an abort.
+splitsById.remove(transactionalId);
+Producer producer = new Producer(transactionalId);
         Producer predecessor = producers.put(transactionalId, producer);
         if (predecessor != null) {
             predecessor.fence();
@@ -351,8 +397,10 @@ public final class SimulatedLog {
     final class Producer {
         private final String transactionalId;
         private final Set<SimulatedPartition> openPartitions = new LinkedHashSet<>();
-        private long transactionId = nextId++;
-        private boolean fenced;
+        private final List<SplitTransaction.Write> writes = new ArrayList<>();
+private long transactionId = nextId++;
+        private CompletableFuture<Void> transactionEnd = new CompletableFuture<>();
+private boolean fenced;
 
         Producer(String transactionalId) {
             this.transactionalId = transactionalId;
@@ -363,6 +411,10 @@ public final class SimulatedLog {
             String topic = chunk.partition().topic();
             if (readOnlyTopics.contains(topic)) {
                 throw new LogException(LogException.Reason.REFUSED, topic, "topic " + topic + " denies writes", null);
+            }
+            if (unavailableTopics.contains(topic)) {
+                blockingTopicsById.put(transactionalId, topic);
+                throw new LogException(LogException.Reason.UNAVAILABLE, "too few replicas are in sync", null);
             }
             if (openPartitions.isEmpty()) {
                 long startedId = transactionId;
@@ -375,13 +427,30 @@ public final class SimulatedLog {
             SimulatedPartition partition = getPartition(chunk.partition());
             openPartitions.add(partition);
             long firstOffset = partition.getOffsets().end();
+writes.add(new SplitTransaction.Write(partition, firstOffset, chunk));
             partition.appendRecords(transactionId, simulator.getEpochMillis(), chunk.records());
             return new OffsetRange(firstOffset, partition.getOffsets().end());
         }
 
         void commitTransaction() {
             requireCurrentEpoch();
+            if (splitsNextTransaction && openPartitions.size() > 1) {
+                splitTransaction();
+                throw new LogException(LogException.Reason.UNAVAILABLE, "the brokers have crashed", null);
+            }
             endTransaction(/* committed= */ true);
+        }
+
+        private void splitTransaction() {
+            splitsNextTransaction = false;
+            splitCount++;
+            List<SimulatedPartition> shuffled = new ArrayList<>(openPartitions);
+            Collections.shuffle(shuffled, simulator.getRandom());
+            var committed = shuffled.subList(0, simulator.getRandom().nextInt(1, shuffled.size()));
+            shuffled.forEach(partition -> partition.appendMarker(transactionId, committed.contains(partition)));
+            splitsById.put(transactionalId, new SplitTransaction(List.copyOf(writes), committed));
+            openPartitions.clear();
+            fence();
         }
 
         private void fence() {
@@ -396,8 +465,11 @@ public final class SimulatedLog {
                         simulator.getRandom().nextInt(maxMarkerDelayMillis),
                         () -> partition.appendMarker(endedId, committed));
             }
-            openPartitions.clear();
+            writes.clear();
+openPartitions.clear();
             transactionId = nextId++;
+transactionEnd.complete(null);
+transactionEnd = new CompletableFuture<>();
         }
 
         private void requireCurrentEpoch() {

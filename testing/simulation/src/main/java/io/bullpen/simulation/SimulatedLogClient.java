@@ -1,5 +1,7 @@
 package io.bullpen.simulation;
 
+import io.bullpen.environment.Futures;
+import java.util.Set;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -101,16 +103,18 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
-        return CompletableFuture.allOf(transactionalIds.stream()
-                .map(id -> sendRequest(() -> log.replaceProducer(id)))
-                .toArray(CompletableFuture<?>[]::new));
+    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+        return Futures.collectAll(transactionalIds.stream().map(id -> sendRequest(() -> log.fenceWriter(id, atomicTopics))).toList()).thenApply(topics -> topics.stream().flatMap(List::stream).collect(Collectors.toSet()));
     }
 
-    /** Simulated transactions are always atomic, so fencing needs none of their records. */
+    
     @Override
     public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
-        return CompletableFuture.allOf();
+        return sendRequest(() -> log.awaitTransactionEnds(transactionalIds)).thenCompose(Function.identity()).thenCompose(_ -> sendCommand(() -> {
+            if (transactionalIds.stream().anyMatch(log::hasSplitTransaction)) {
+                throw new LogException(LogException.Reason.UNAVAILABLE, "a writer is not fenced yet", null);
+            }
+        }));
     }
 
     @Override

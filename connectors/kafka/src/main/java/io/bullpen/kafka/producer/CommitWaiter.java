@@ -26,7 +26,7 @@ public record CommitWaiter(BrokerSession session) {
         Set<String> openIds = new HashSet<>();
         for (TransactionStatus status : new TransactionInspector(session).describeTransactions(coordinators)) {
             String id = status.transactionalId();
-            if (status.isAborting() || status.isAborted() || status.isRepair()) {
+            if (status.isAborting() || status.isAborted() || status.isFromFencer()) {
                 throw new LogException(
                         LogException.Reason.UNAVAILABLE,
                         "writer \"%s\" has failed and is not fenced yet".formatted(id),

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.producer;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.batch.OutgoingBatch;
@@ -16,6 +18,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
 final class ProducerTail {
     private static final int FETCH_BYTES = 1 << 20;
+    private static final long UNUSED_PRODUCER_ID = Long.MIN_VALUE;
 
     private final FetchClient client;
     private final LogPartition partition;
@@ -27,11 +30,26 @@ final class ProducerTail {
     private ControlRecordType nextMarker = ControlRecordType.COMMIT;
 
     private long earliestOtherMarkerMillis = Long.MAX_VALUE;
+    private long earliestOwnMarkerMillis = Long.MAX_VALUE;
+    private short abortMarkerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
+    private final Set<Long> otherProducerIds = new HashSet<>();
 
     ProducerTail(FetchClient client, LogPartition partition, long producerId) {
         this.client = client;
         this.partition = partition;
         this.producerId = producerId;
+    }
+
+    /** Returns at least the producers that have a marker in {@code range} from {@code minMillis} on. */
+    static Set<Long> readProducerIds(FetchClient client, LogPartition partition, OffsetRange range, long minMillis) {
+        ProducerTail tail = new ProducerTail(client, partition, UNUSED_PRODUCER_ID);
+        tail.readBackwards(range, minMillis);
+        return tail.otherProducerIds;
+    }
+
+    /** Makes {@link #readBackwards} treat the batches without a marker as aborted. */
+    void expectAbortMarker() {
+        nextMarker = ControlRecordType.ABORT;
     }
 
     /** Also stops at another producer's marker from before {@code minMillis}. Brokers set the timestamps of markers. */
@@ -47,6 +65,16 @@ final class ProducerTail {
     /** Returns the epoch of the last committed batch, or -1 if none was found. */
     short getCommittedEpoch() {
         return committedEpoch;
+    }
+
+    /** Returns the epoch of the last abort marker that was read, or -1. */
+    short getAbortMarkerEpoch() {
+        return abortMarkerEpoch;
+    }
+
+    /** Returns {@code Long.MAX_VALUE} if no marker of the producer was read. */
+    long getEarliestOwnMarkerMillis() {
+        return earliestOwnMarkerMillis;
     }
 
     Deque<OutgoingBatch> getAbortedBatches(short epoch) {
@@ -66,7 +94,8 @@ final class ProducerTail {
                 if (batch.producerId() == producerId && offset <= end) {
                     ownBatches.add(batch);
                 } else if (batch.producerId() != producerId && batch.isControlBatch()) {
-                    earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
+                    otherProducerIds.add(batch.producerId());
+earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
                 }
             }
         }
@@ -81,6 +110,10 @@ final class ProducerTail {
     private void prependBatch(RecordBatch batch) {
         if (batch.isControlBatch()) {
             batch.forEach(marker -> nextMarker = ControlRecordType.parse(marker.key()));
+            earliestOwnMarkerMillis = Math.min(earliestOwnMarkerMillis, batch.maxTimestamp());
+            if (nextMarker == ControlRecordType.ABORT && abortMarkerEpoch < 0) {
+                abortMarkerEpoch = batch.producerEpoch();
+            }
         } else if (nextMarker == ControlRecordType.COMMIT) {
             committedEpoch = batch.producerEpoch();
         } else {

@@ -51,7 +51,7 @@ public final class TransactionCoordinatorClient {
     private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
     /** Kafka's default {@code transaction.max.timeout.ms}. */
-    private static final int RAISED_TIMEOUT_MILLIS = 900_000;
+    static final int RAISED_TIMEOUT_MILLIS = 900_000;
 
     /**
      * The last epoch in which a transaction begins. Before Kafka 4.3, a transaction that exhausts the epochs can block

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.producer;
 
+import io.bullpen.kafka.topic.TopicClient;
+import java.util.Optional;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.batch.OutgoingBatch;
@@ -43,16 +45,22 @@ import org.slf4j.LoggerFactory;
  */
 final class TransactionRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionRepairer.class);
-    private static final int MAX_BROKER_CLOCK_SKEW_MILLIS = 5000;
+    
 
-    private final BrokerSession session;
+    /** Partition leaders remember a producer for at least this long after its last marker. */
+    private static final int MIN_PRODUCER_EXPIRATION_MILLIS = 30_000;
+
+private final BrokerSession session;
     private final TransactionInspector inspector;
     private final List<String> topics;
     private final Map<Long, Marker> previousMarkersByProducer = new HashMap<>();
-    private final Set<Long> singlePartitionProducerIds = new HashSet<>();
+    private final Map<Long, Observation> observationsByProducer = new HashMap<>();
 
     /** The epoch of the coordinator that wrote a producer's last marker in {@code partition}, or -1 without one. */
     private record Marker(LogPartition partition, int coordinatorEpoch) {}
+
+    /** A transaction that had not ended at the start of {@code age}. */
+    private record Observation(long startMillis, boolean hasSinglePartition, Stopwatch age) {}
 
     TransactionRepairer(BrokerSession session, List<String> topics) {
         this.session = session;
@@ -73,13 +81,13 @@ final class TransactionRepairer {
             List<LogPartition> partitions = status.partitions().stream()
                     .filter(partition -> topics.contains(partition.topic()))
                     .toList();
-            if (partitions.size() > 1) {
+            observationsByProducer.put(status.producerId(), new Observation(status.startMillis(), partitions.size() <= 1, new Stopwatch()));
+previousMarkersByProducer.remove(status.producerId());
+if (partitions.size() > 1) {
                 samples.put(
                         status,
                         Collections.min(
                                 partitions, Comparator.comparingInt(partition -> topics.indexOf(partition.topic()))));
-            } else {
-                singlePartitionProducerIds.add(status.producerId());
             }
         }
         var producers = inspector.describeProducers(Set.copyOf(samples.values()));
@@ -100,14 +108,17 @@ final class TransactionRepairer {
         }
         List<LogPartition> partitions = session.getMetadata().loadPartitions(topics);
         List<TransactionStatus> candidates = selectCandidates(
-                ended.stream().filter(TransactionStatus::isAborted).toList());
+                ended.stream().filter(status -> status.isAborted() || status.isUnchecked()).toList());
         var producers = inspector.describeProducers(
                 candidates.isEmpty() ? OffsetLister.selectUnstablePartitions(session, partitions) : partitions);
+        TailFinder finder = new TailFinder(session, partitions, topics.getFirst());
         for (TransactionStatus status : ended) {
             Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
+            Map<LogPartition, ProducerTail> tails = candidates.contains(status) ? readTails(finder, status, states.keySet()) : Map.of();
             // An abort increments the epoch, and every transaction before the aborted one was committed.
-            Predicate<ProducerState> isAborted =
-                    state -> status.isAborted() && state.producerEpoch() >= status.epoch() - 1;
+            Predicate<ProducerState> isAborted = state -> status.isAborted()
+                    ? state.producerEpoch() >= status.epoch() - 1
+                    : tails.values().stream().anyMatch(tail -> tail.getAbortMarkerEpoch() == state.producerEpoch() + 1);
             if (!selectHanging(states, _ -> true).isEmpty()) {
                 checkUnchanged(status);
             }
@@ -115,10 +126,35 @@ final class TransactionRepairer {
             completeCommit(
                     status,
                     selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
-                    candidates.contains(status) && states.size() > 1
-                            ? readMissingBatches(status, List.copyOf(states.keySet()))
-                            : Map.of());
+                    selectMissingBatches(tails));
         }
+    }
+
+    /**
+     * Returns the topics that lack the replicas to store the markers of the {@code stalled} transactions. Ends the attempt
+     * if another topic awaits a marker, or if a transaction is split, because its repair must wait for its end.
+     */
+    Set<String> findUnavailableTopics(List<TransactionStatus> stalled) {
+        List<LogPartition> partitions = session.getMetadata().loadPartitions(topics);
+        if (topics.isEmpty() || new TopicClient(session, topics.getFirst()).lacksLiveReplicas()) {
+            throw Errors.NOT_ENOUGH_REPLICAS.exception("too few brokers are running to end a transaction");
+        }
+        Set<String> unavailable = stalled.stream()
+                .flatMap(status -> status.partitions().stream())
+                .map(LogPartition::topic)
+                .distinct()
+                .filter(topic -> topics.contains(topic) && new TopicClient(session, topic).lacksLiveReplicas())
+                .collect(Collectors.toSet());
+        var producers = inspector.describeProducers(partitions);
+        TailFinder finder = new TailFinder(session, partitions, topics.getFirst());
+        for (TransactionStatus status : stalled) {
+            Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
+            if (selectHanging(states, _ -> true).stream().anyMatch(partition -> !unavailable.contains(partition.topic()))
+                    || (status.isAborting() && !selectMissingBatches(readTails(finder, status, states.keySet())).isEmpty())) {
+                throw Errors.NOT_COORDINATOR.exception("the transaction of %s lacks its markers in %s".formatted(status.transactionalId(), status.partitions()));
+            }
+        }
+        return unavailable;
     }
 
     private static List<LogPartition> selectHanging(
@@ -130,7 +166,7 @@ final class TransactionRepairer {
     }
 
     /** A writer that is not fenced yet may have begun a transaction since {@code status}, and that one is not hanging. */
-    private void checkUnchanged(TransactionStatus status) {
+    void checkUnchanged(TransactionStatus status) {
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.of(status.transactionalId()));
         if (!inspector.describeTransactions(coordinators).contains(status)) {
             throw Errors.CONCURRENT_TRANSACTIONS.exception(status.transactionalId() + " is still writing");
@@ -154,8 +190,8 @@ final class TransactionRepairer {
                 .map(Marker::partition)
                 .collect(Collectors.toSet()));
         return aborted.stream()
-                .filter(status -> status.isRepair() || !singlePartitionProducerIds.contains(status.producerId()))
-                .filter(status -> status.isRepair()
+                .filter(status -> findObservation(status).filter(Observation::hasSinglePartition).isEmpty())
+.filter(status -> findObservation(status).isEmpty()
                         || producers.getOrDefault(status.producerId(), Map.of()).entrySet().stream()
                                 .map(entry -> new Marker(
                                         entry.getKey(), entry.getValue().coordinatorEpoch()))
@@ -163,21 +199,21 @@ final class TransactionRepairer {
                 .toList();
     }
 
-    /** Returns the aborted batches of the last transaction that is committed in any of {@code partitions}. */
-    private Map<LogPartition, Deque<OutgoingBatch>> readMissingBatches(
-            TransactionStatus status, List<LogPartition> partitions) {
-        // The start of an interrupted repair says nothing about the transaction that it should complete.
-        long minMillis = status.isRepair() ? Long.MIN_VALUE : status.startMillis() - MAX_BROKER_CLOCK_SKEW_MILLIS;
-        Iterator<OffsetRange> ranges =
-                OffsetLister.listConfirmedRanges(session, partitions).iterator();
-        Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
-        for (LogPartition partition : partitions) {
-            ProducerTail tail = new ProducerTail(new FetchClient(session), partition, status.producerId());
-            tail.readBackwards(ranges.next(), minMillis);
-            tails.put(partition, tail);
-        }
-        short committedEpoch = Collections.max(
-                tails.values().stream().map(ProducerTail::getCommittedEpoch).toList());
+    /** The writer may have committed the observed transaction, and {@code status} may describe a later one. */
+    private Optional<Observation> findObservation(TransactionStatus status) {
+        return Optional.ofNullable(observationsByProducer.get(status.producerId()))
+                .filter(observation -> observation.startMillis() == status.startMillis() && !status.isFromFencer());
+    }
+
+    private Map<LogPartition, ProducerTail> readTails(TailFinder finder, TransactionStatus status, Set<LogPartition> described) {
+        return findObservation(status).filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS).isPresent()
+                ? finder.readTails(status, described)
+                : finder.searchTails(status, described);
+    }
+
+    /** Returns the aborted batches of the last transaction that is committed in any of {@code tails}. */
+    private static Map<LogPartition, Deque<OutgoingBatch>> selectMissingBatches(Map<LogPartition, ProducerTail> tails) {
+        short committedEpoch = tails.values().stream().map(ProducerTail::getCommittedEpoch).max(Comparator.naturalOrder()).orElse((short) -1);
         Map<LogPartition, Deque<OutgoingBatch>> missing = new LinkedHashMap<>();
         tails.forEach((partition, tail) -> missing.put(partition, tail.getAbortedBatches(committedEpoch)));
         missing.values().removeIf(Deque::isEmpty);

@@ -24,6 +24,9 @@ record TransactionStatus(
     /** No writer has this timeout. The coordinator stores it, so it shows a later fencer that a repair was interrupted. */
     static final int REPAIR_TIMEOUT_MILLIS = 59_999;
 
+    /** Likewise shows that a fencer has erased the outcome of a transaction that it may not have seen. */
+    static final int UNCHECKED_TIMEOUT_MILLIS = 59_998;
+
     static TransactionStatus parseResponse(DescribeTransactionsResponseData.TransactionState response) {
         Set<LogPartition> partitions = response.topics().stream()
                 .flatMap(topic -> topic.partitions().stream().map(index -> new LogPartition(topic.topic(), index)))
@@ -66,5 +69,15 @@ record TransactionStatus(
     /** Returns true if the transaction is aborted, and neither fencing nor a repair has completed since. */
     boolean isAborted() {
         return state == TransactionState.COMPLETE_ABORT || (state == TransactionState.EMPTY && isRepair());
+    }
+
+    /** Returns true if only the log shows whether the last transaction was aborted. */
+    boolean isUnchecked() {
+        return timeoutMillis == UNCHECKED_TIMEOUT_MILLIS;
+    }
+
+    /** Returns true if a fencer has replaced the start and the partitions of the writer's last transaction. */
+    boolean isFromFencer() {
+        return isRepair() || isUnchecked();
     }
 }

@@ -1,5 +1,13 @@
 package io.bullpen.kafka.producer;
 
+import io.bullpen.kafka.client.MonotonicTime;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import java.util.HashSet;
+import java.util.HashMap;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerSession;
@@ -20,21 +28,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fences many transactional IDs, with a few pipelined rounds of requests per attempt. The request that completes the
- * fencing erases the coordinator's record of an abort, so the {@link TransactionRepairer} runs before it.
+ * fencing erases the coordinator's record of an abort, so the {@link TransactionRepairer} runs before it. The writer
+ * can have another transaction between the two, so that request marks the ID as {@linkplain TransactionStatus#isUnchecked
+ * unchecked}, and a conditional one removes the mark.
  */
 public final class WriterFencer {
     private static final Logger LOG = LoggerFactory.getLogger(WriterFencer.class);
 
-    private final BrokerSession session;
+    /** A transaction cannot begin and be split within this time, because that takes a restart of its coordinator. */
+    private static final int MIN_SPLIT_MILLIS = 1000;
+
+private final BrokerSession session;
     private final TransactionRepairer repairer;
+private final Map<TransactionStatus, Long> firstSeenMillisByStatus = new HashMap<>();
+private final Set<String> unavailableTopics = new HashSet<>();
 
     public WriterFencer(BrokerSession session, List<String> atomicTopics) {
         this.session = session;
         repairer = new TransactionRepairer(session, atomicTopics);
     }
 
-    /** Returns when each open transaction has ended, with its markers written. Runs on the session's thread. */
-    public void fenceWriters(List<String> transactionalIds) {
+    /** Implements {@link io.bullpen.environment.log.LogService#fenceWriters} on the session's thread. */
+ public Set<String> fenceWriters(List<String> transactionalIds) {
         Set<String> pendingIds = new LinkedHashSet<>(transactionalIds);
         while (!pendingIds.isEmpty()) {
             try {
@@ -47,14 +62,22 @@ public final class WriterFencer {
                 LOG.warn("Cannot check the last transactions in topic {}: {}", topic, e.getMessage());
             }
         }
+return unavailableTopics;
     }
 
     private void fencePending(Set<String> pendingIds) {
+Stopwatch statusAge = new Stopwatch();
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.copyOf(pendingIds));
         List<TransactionStatus> statuses = new TransactionInspector(session).describeTransactions(coordinators);
         if (statuses.stream().allMatch(TransactionStatus::hasEnded)) {
             repairer.repairTransactions(statuses);
-            incrementEpochs(coordinators, pendingIds::remove);
+            fenceEnded(coordinators, statuses, statusAge, pendingIds);
+            return;
+        }
+        List<TransactionStatus> unfinished = statuses.stream().filter(status -> !status.hasEnded()).toList();
+        List<TransactionStatus> stalled = unfinished.stream().filter(this::hasStalled).toList();
+        if (stalled.equals(unfinished)) {
+            fenceStalled(stalled, pendingIds);
             return;
         }
         List<TransactionStatus> open =
@@ -71,19 +94,64 @@ public final class WriterFencer {
         throw Errors.NOT_COORDINATOR.exception("the transactions of " + pendingIds + " have not all ended");
     }
 
+    /** An ID remains in {@code pendingIds} if it may have had a transaction that {@code statuses} do not show. */
+    private void fenceEnded(Map<String, Node> coordinators, List<TransactionStatus> statuses, Stopwatch statusAge, Set<String> pendingIds) {
+        Map<String, InitProducerIdRequest.Builder> requests = new LinkedHashMap<>();
+        for (String id : pendingIds) {
+            InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
+            request.data.setTransactionTimeoutMs(TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
+            requests.put(id, request);
+        }
+        Map<String, Integer> expectedEpochs = statuses.stream().collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));
+        Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
+        try {
+            incrementEpochs(coordinators, requests, (id, response) -> {
+                if (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0) || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS) {
+                    InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
+                    request.data.setProducerId(response.producerId()).setProducerEpoch(response.producerEpoch());
+                    confirmations.put(id, request);
+                }
+            });
+        } finally {
+            // One busy ID must not make the next attempt search the log for all the others.
+            incrementEpochs(coordinators, confirmations, (id, _) -> pendingIds.remove(id));
+        }
+    }
+
+    private boolean hasStalled(TransactionStatus unfinished) {
+        long nowMillis = MonotonicTime.INSTANCE.milliseconds();
+return !unfinished.isOpen() && nowMillis - firstSeenMillisByStatus.computeIfAbsent(unfinished, _ -> nowMillis) > CommitFence.MIN_STALL_MILLIS;
+    }
+
+    /** The outcomes of the {@code stalled} transactions are decided, and the decision to abort has fenced a writer already. */
+    private void fenceStalled(List<TransactionStatus> stalled, Set<String> pendingIds) {
+        Set<String> topics = repairer.findUnavailableTopics(stalled);
+        for (TransactionStatus status : stalled) {
+            if (status.isCommitting()) {
+                CommitFence.registerTombstone(session, status);
+            }
+            repairer.checkUnchanged(status);
+        }
+        LOG.warn("Continuing although Kafka cannot end {}; topics without enough replicas: {}", stalled, topics);
+        unavailableTopics.addAll(topics);
+        stalled.forEach(status -> pendingIds.remove(status.transactionalId()));
+    }
+
     /** For an open transaction, the coordinator starts to abort it and reports a retriable error. */
-    private void incrementEpochs(Map<String, Node> coordinatorsById, Consumer<String> successListener) {
+    private void incrementEpochs(Map<String, Node> coordinatorsById, Map<String, InitProducerIdRequest.Builder> requestsById, BiConsumer<String, InitProducerIdResponseData> successListener) {
         Map<String, BrokerCall> callsById = new LinkedHashMap<>();
-        coordinatorsById.forEach((id, broker) ->
-                callsById.put(id, new BrokerCall(broker, TransactionCoordinatorClient.buildInitRequest(id))));
+        requestsById.forEach((id, request) -> callsById.put(id, new BrokerCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
         session.getClient().executeCalls(List.copyOf(callsById.values()));
-        List<RetriableException> failures = new ArrayList<>();
+        List<RuntimeException> failures = new ArrayList<>();
         callsById.forEach((id, call) -> {
             try {
-                call.getResponse(InitProducerIdResponse.class).error().maybeThrow();
-                successListener.accept(id);
+                InitProducerIdResponse response = call.getResponse(InitProducerIdResponse.class);
+                response.error().maybeThrow();
+                successListener.accept(id, response.data());
             } catch (RetriableException e) {
                 failures.add(e);
+            } catch (ProducerFencedException _) {
+                failures.add(Errors.CONCURRENT_TRANSACTIONS.exception("another client is fencing " + id));
             }
         });
         if (!failures.isEmpty()) {

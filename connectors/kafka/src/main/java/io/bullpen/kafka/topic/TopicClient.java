@@ -48,7 +48,7 @@ public record TopicClient(BrokerSession session, String topic) {
                     .orElseThrow();
             int minInSyncCount = Math.min(
                     replicaCount,
-                    Integer.parseInt(settings.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1")));
+                    parseMinInSyncCount(settings));
             boolean inSync = metadata.partitions().stream()
                     .allMatch(partition -> partition.isrNodes().size() >= minInSyncCount);
             return Optional.of(new TopicDescription(
@@ -70,6 +70,20 @@ public record TopicClient(BrokerSession session, String topic) {
                             .map(partition -> partition.leaderId())
                             .toList()));
         });
+    }
+
+    /** Returns true if a partition has fewer replicas on running brokers than a write needs. Makes one attempt. */
+    public boolean lacksLiveReplicas() {
+        Node broker = session.getMetadata().getAnyBroker();
+        MetadataResponse response = session.getMetadata().fetchMetadata(broker, List.of(topic));
+        var metadata = response.data().topics().find(topic);
+        if (!checkExistence(metadata.errorCode())) {
+            return false;
+        }
+        int minInSyncCount = parseMinInSyncCount(readSettings(broker));
+        return metadata.partitions().stream()
+                .map(partition -> partition.replicaNodes())
+                .anyMatch(ids -> ids.stream().filter(response.brokersById()::containsKey).count() < Math.min(ids.size(), minInSyncCount));
     }
 
     /** Returns no value only if the topic stays missing for as long as brokers may take to learn of a new one. */
@@ -122,5 +136,9 @@ public record TopicClient(BrokerSession session, String topic) {
         }
         Errors.forCode(errorCode).maybeThrow();
         return true;
+    }
+
+    private static int parseMinInSyncCount(Map<String, String> settings) {
+        return Integer.parseInt(settings.getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1"));
     }
 }

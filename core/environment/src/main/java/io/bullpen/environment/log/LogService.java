@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,10 +47,12 @@ public interface LogService extends AutoCloseable {
 
     /**
      * Ends the open transactions of {@code transactionalIds}, and makes their existing writers fail. Afterwards each
-     * transaction is committed in all or none of {@code atomicTopics}, even if a crash of the log had split it. The check
-     * is cheapest if every transaction writes to the first of those topics.
+     * transaction is committed in all or none of {@code atomicTopics}, even if a crash of the log had split it. That requires
+     * a transaction with several topics to write to the first of them.
+     *
+     * @return the topics that lack the replicas to store the end of a transaction, which the log stores when those return
      */
-    CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics);
+    CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics);
 
     /**
      * Completes when {@link #fenceWriters} no longer needs any record that {@code transactionalIds} wrote before this

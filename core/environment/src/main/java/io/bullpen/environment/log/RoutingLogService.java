@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,7 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Void> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         return home.fenceWriters(transactionalIds, atomicTopics);
     }
 

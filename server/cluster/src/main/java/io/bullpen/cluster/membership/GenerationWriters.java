@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 /** Operations on the transactional writers of a dataflow's last active generation. */
 public record GenerationWriters(LogService log, Namespace namespace) {
     /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
-    CompletableFuture<Void> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
+    CompletableFuture<Set<String>> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
         Stream<String> sharedTopics = Stream.concat(
                         Stream.of(namespace.getPositionPartition(), namespace.getErrorPartition()),
                         dataflow.listTables().stream()

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.membership;
 
+import java.util.stream.Stream;
+import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -26,14 +28,14 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     public CompletableFuture<Preparation> prepareGeneration(
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
         Generation next = Objects.requireNonNull(dataflow.generation());
-        CompletableFuture<Void> fenced = next.tasks().isEmpty()
-                ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
+        CompletableFuture<Set<String>> fenced = next.tasks().isEmpty()
+                ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id()).thenApply(_ -> Set.of())
                 : new GenerationWriters(log, namespace)
                         .fenceWriters(catalog, dataflow)
-                        .thenRun(() -> LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()));
-        return fenced.thenCompose(_ -> PositionLog.readRecovery(
+                        .thenApply(topics -> {LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()); return topics;});
+        return fenced.thenCompose(unavailableTopics -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
-                .thenCompose(recovery -> isolator.prepareIsolation(catalog, dataflow.id(), recovery, failures)
+                .thenCompose(recovery -> isolator.prepareIsolation(catalog, dataflow.id(), recovery, addTopicFailures(failures, dataflow, unavailableTopics))
                         .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
@@ -57,5 +59,13 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
         LOGGER.error("Stopping dataflow {}: {}", dataflowId, failure.getMessage());
         return CompletableFuture.completedFuture(
                 new Preparation(next.recovery(), String.valueOf(failure.getMessage()), _ -> List.of()));
+    }
+
+    /** A writer cannot tell an unavailable topic from an outage of the log, so its own report names none. */
+    private static List<NodeMessage.GenerationFailure> addTopicFailures(List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, Set<String> unavailableTopics) {
+        int generation = dataflow.proposeGeneration().recovery().generationNumber();
+        return Stream.concat(failures.stream(), unavailableTopics.stream().map(topic -> new NodeMessage.GenerationFailure(
+                dataflow.id(), generation, "its topic %s had fewer running replicas than its min.insync.replicas".formatted(topic),
+                /* permanent= */ false, List.of(), topic, List.of(), /* memoryExhausted= */ false))).toList();
     }
 }

@@ -32,7 +32,8 @@ public enum Feature {
     TRUNCATED_CATALOG,
     MERGE_OF_SEVERAL_STREAMS,
     SEVERAL_QUERY_GROUPS,
-    SIDE_OUTPUT_PASS;
+    SIDE_OUTPUT_PASS,
+SPLIT_TRANSACTION;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
         return switch (this) {
@@ -109,7 +110,8 @@ public enum Feature {
             case SEVERAL_QUERY_GROUPS ->
                 catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
-            case TRUNCATED_CATALOG ->
+            case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
+case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()
                                 .start()

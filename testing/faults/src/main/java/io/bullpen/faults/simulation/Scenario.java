@@ -288,7 +288,11 @@ public final class Scenario {
                 process.kill();
                 simulator.schedule(random.nextInt(durationMillis), client::issueStatement);
             }
-            case 14 -> log.electLeaders(drawFeed().getTopic());
+            case 14 -> {
+                // All brokers crash.
+                log.electLeaders(drawFeed().getTopic());
+                log.splitNextTransaction();
+            }
             case 15 -> {
                 process.setClockErrorMillis(random.nextInt(-120_000, 5000));
                 simulator.schedule(durationMillis, () -> process.setClockErrorMillis(0));

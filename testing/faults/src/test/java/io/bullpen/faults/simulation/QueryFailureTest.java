@@ -56,6 +56,24 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOnlyTheQueryWhoseTopicLacksReplicas(boolean hasStandby) {
+        if (hasStandby) {
+            cluster.startWorker("spare", 2);
+            execute("ALTER TABLE events SET ('parallelism' = '2', 'replicas' = '2')");
+            runFeed(20_000);
+            assertThat(getProgress("sums").progress().dataflow().generation().standbys()).hasSize(1);
+        }
+        log.setAvailable(TOPIC, false);
+        assertFailsAlone("sums", "min.insync.replicas");
+        log.setAvailable(TOPIC, true);
+        execute("ALTER QUERY sums RESUME");
+        runFeed(10_000);
+        assertOutputEqualsReference();
+        assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
     /** The feed has 20 events per second, and {@code totals} has a row for each. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -1,0 +1,89 @@
+package io.bullpen.kafka.producer;
+
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.FetchClient;
+import io.bullpen.kafka.topic.OffsetLister;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads the {@link ProducerTail}s that contain a writer's last transaction. It serves one attempt on the session's thread. */
+final class TailFinder {
+    private static final int MAX_BROKER_CLOCK_SKEW_MILLIS = 5000;
+
+    private final BrokerSession session;
+    private final List<LogPartition> partitions;
+    private final String firstTopic;
+    private final Map<LogPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
+
+    /** The time from which {@link #producerIdsByPartition} covers all markers. */
+    private long scanStartMillis = Long.MAX_VALUE;
+
+    /** Every transaction that must be atomic in the loaded {@code partitions} writes to {@code firstTopic}. */
+    TailFinder(BrokerSession session, List<LogPartition> partitions, String firstTopic) {
+        this.session = session;
+        this.partitions = partitions;
+        this.firstTopic = firstTopic;
+    }
+
+    /** Reads the transaction of {@code status}, which is known to lie within {@code written}. */
+    Map<LogPartition, ProducerTail> readTails(TransactionStatus status, Set<LogPartition> written) {
+        return readTailsFrom(status, written, status.startMillis() - MAX_BROKER_CLOCK_SKEW_MILLIS);
+    }
+
+    /**
+     * Reads a transaction whose partitions are unknown. A leader forgets a producer after {@code producer.id.expiration.ms},
+     * so the markers in the log complete the {@code described} partitions.
+     */
+    Map<LogPartition, ProducerTail> searchTails(TransactionStatus status, Set<LogPartition> described) {
+        List<LogPartition> firstPartitions = partitions.stream().filter(partition -> partition.topic().equals(firstTopic)).toList();
+        long earliestMillis = readTailsFrom(status, firstPartitions, Long.MIN_VALUE).values().stream()
+                .mapToLong(ProducerTail::getEarliestOwnMarkerMillis)
+                .reduce(status.startMillis() < 0 ? Long.MAX_VALUE : status.startMillis(), Math::min);
+        if (earliestMillis == Long.MAX_VALUE) {
+            return readTailsFrom(status, described, Long.MIN_VALUE);
+        }
+        long minMillis = earliestMillis - MAX_BROKER_CLOCK_SKEW_MILLIS;
+        if (minMillis < scanStartMillis) {
+            // The margin lets the writers that failed together share one scan.
+            scanMarkers(minMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
+        }
+        Set<LogPartition> written = new HashSet<>(described);
+        producerIdsByPartition.forEach((partition, ids) -> {
+            if (ids.contains(status.producerId())) {
+                written.add(partition);
+            }
+        });
+        return readTailsFrom(status, written, status.isFromFencer() ? minMillis - TransactionCoordinatorClient.RAISED_TIMEOUT_MILLIS : minMillis);
+    }
+
+    private void scanMarkers(long minMillis) {
+        Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, partitions).iterator();
+        for (LogPartition partition : partitions) {
+            producerIdsByPartition.put(partition, ProducerTail.readProducerIds(new FetchClient(session), partition, ranges.next(), minMillis));
+        }
+        scanStartMillis = minMillis;
+    }
+
+    private Map<LogPartition, ProducerTail> readTailsFrom(TransactionStatus status, Collection<LogPartition> written, long minMillis) {
+        List<LogPartition> existing = partitions.stream().filter(written::contains).toList();
+        Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, existing).iterator();
+        Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
+        for (LogPartition partition : existing) {
+            ProducerTail tail = new ProducerTail(new FetchClient(session), partition, status.producerId());
+            if (status.isAborting()) {
+                tail.expectAbortMarker();
+            }
+            tail.readBackwards(ranges.next(), minMillis);
+            tails.put(partition, tail);
+        }
+        return tails;
+    }
+}
