@@ -1,7 +1,7 @@
 # K4: A failed query that is dropped or replaced can leave its partitions ending at different times
 
-- State: partly fixed
-- Test: `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete`
+- State: fixed
+- Test: `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete`, `completesEveryPartitionOfADroppedQueryThatFails`, `verifiesAQueryWhoseGapSpansReplacements`
 - Found by: a reading of the docs and the journal
 
 **Symptom.** `DROP QUERY` succeeded while the topic still refused the missing rows. A replacement with empty state gave up on them if an earlier attempt
@@ -15,8 +15,10 @@ cannot be written or computed, and otherwise the query could never continue. The
 **Replaced tests.** `continuesOnlyAfterAGapIfTheOutputCannotBeCompleted` required the rows to be abandoned after the repair. It is now
 `completesTheOutputBeforeAGapAfterAnEarlierAttemptHasFailed`, which requires them. `completesEveryPartitionOfAFailedQueryThatIsDropped` repeats its statement as a session does.
 
-**Open.** If the topic begins to refuse rows after a running query's drop is acknowledged, the partitions end at their own last commits
-(`completesEveryPartitionOfADroppedQueryThatFails`). That needs a drop which stays in the catalog until a retry succeeds; there was no time to try it.
-`verify` still skips a query whose abandoned interval spans a replacement.
+**A failure after the drop.** No statement can name the query then. Making it `failed` again was rejected, because that would undo an acknowledged statement. It now saves its
+state and stays in the catalog, and `DropCompleter` makes the attempts. `PURGE`, a deleted topic or lost input ends them.
 
-**Cost.** The drop of a failed query takes a few seconds. One more stored component, `QueryFailure.reported`.
+**A gap that spans a replacement.** `verify` skipped such a query, because the catalog forgot the interrupted definition. The catalog now keeps it, and the verifier runs
+each definition for its interval. In that case a failed attempt was not recognized as one either, so a statement that asked for a gap kept making new ones.
+
+**Cost.** The drop of a failed query takes a few seconds. Two more stored components, `QueryFailure.reported` and `followsDrop`. A dropped query with partial output blocks `DROP TABLE` until it is complete or purged.

@@ -99,6 +99,11 @@ public record Catalog(
         return Optional.empty();
     }
 
+    /** Returns the last failure of each dropped query whose output has yet to be completed. */
+    public List<QueryFailure> listIncompleteDrops() {
+        return failures.stream().filter(QueryFailure::delaysRemoval).filter(failure -> findFailure(failure.topic()).orElseThrow().equals(failure)).toList();
+    }
+
     /** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */
     public long findEarliestSharingNanos(String topic) {
         return findFailure(topic).map(QueryFailure::computeEarliestSharingNanos).orElse(Long.MIN_VALUE);

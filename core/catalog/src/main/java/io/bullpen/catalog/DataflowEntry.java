@@ -90,9 +90,7 @@ public record DataflowEntry(
                 points,
                 ranges,
                 List.of(),
-                false,
-                id,
-                getInput(stream).index(),
+                false, getArchiveId(), getArchiveInput(stream).index(),
                 List.of(),
                 null,
                 null);

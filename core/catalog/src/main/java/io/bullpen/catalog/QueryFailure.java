@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param plannedEndNanos the end that the version with the output had before it failed
  * @param intermediateEnds by ID, the ends that the versions between that one and the current one had
  * @param reported true if a statement has failed because of it, so that the next one tries to complete the output again
+ * @param followsDrop true if the query was dropped before it failed. It is {@code reported} once no attempt is due any more.
  */
 @Stored("QueryFailure")
 public record QueryFailure(
@@ -38,7 +39,8 @@ public record QueryFailure(
         @Stored(value = "intermediateEnds", defaultJson = "{}")
         SortedMap<Integer, Long> intermediateEnds,
 
-        @Stored(value = "reported", defaultJson = "false") boolean reported)
+        @Stored(value = "reported", defaultJson = "false") boolean reported,
+@Stored(value = "followsDrop", defaultJson = "false") boolean followsDrop)
         implements CatalogChange {
 
     public QueryFailure markReported() {
@@ -51,7 +53,17 @@ public record QueryFailure(
                 positions,
                 plannedEndNanos,
                 intermediateEnds,
-                /* reported= */ true);
+                /* reported= */ true, followsDrop);
+    }
+
+    /** Returns true if the leader must complete the output, because no statement can name the dropped query. */
+    public boolean delaysRemoval() {
+        return followsDrop && !reported && !topicDeleted && hasPartialResults();
+    }
+
+    /** Returns true if version {@code queryId} may have committed rows as a replacement, although the failure has withdrawn its output. */
+    public boolean interruptsVersion(int queryId) {
+        return plannedEndNanos < computeEndNanos() && (queryId == lastVersionId || intermediateEnds.containsKey(queryId));
     }
 
     /** Returns true if the partitions of the result topic do not end at one event time. */

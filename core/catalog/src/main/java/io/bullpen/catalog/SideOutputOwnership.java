@@ -161,6 +161,25 @@ public record SideOutputOwnership(Catalog catalog, String table) {
     }
 
     /**
+     * Returns the changes that give a new pass the {@code retained} offsets of the stopped pass {@code failed}, if that has
+     * lost its first ones. The watermarks at its start remain lower bounds, so the new pass calls no accepted record late.
+     */
+    public List<CatalogChange> listSuccession(DataflowEntry failed, List<OffsetRange> retained) {
+        List<SourcePoint> starts = failed.startPoints().stream()
+                .filter(start -> start.partition() < retained.size())
+                .map(start -> new SourcePoint(start.partition(), Math.max(start.offset(), retained.get(start.partition()).start()), start.watermarkNanos()))
+                .toList();
+        Map<Integer, Long> committed = failed.proposeGeneration().recovery().sideOutputOffsets();
+        var released = mapPartitions(partition -> failed.getOwnedOffsets(table, partition)
+                .retainFrom(Math.max(SourcePoint.selectPoint(starts, partition).offset(), committed.getOrDefault(partition, 0L))));
+        if (failed.startPoints().containsAll(starts) || released.values().stream().allMatch(List::isEmpty)) {
+            return List.of();
+        }
+        DataflowEntry pass = failed.createPass(catalog.nextId(), table, starts, released);
+        return List.of(removeOffsets(failed, partition -> pass.getOwnedOffsets(table, partition)), pass);
+    }
+
+    /**
      * Returns the changes that move the offsets after {@code stored} from their owner to {@code successor}, or to no
      * dataflow if that is null. {@code stored} must have been listed while all readers of the stream are held.
      */

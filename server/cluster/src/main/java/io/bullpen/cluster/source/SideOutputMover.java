@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import io.bullpen.environment.log.LogException;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SideOutputOwnership;
@@ -77,16 +78,20 @@ public final class SideOutputMover {
         return CompletableFuture.allOf();
     }
 
-    /** Removes {@code pass}, but first records the gap that its failure leaves. */
+    /** Removes {@code pass}, but first records the gap that its failure leaves, and a pass for its other offsets. */
     private CompletableFuture<Catalog> finishPass(DataflowEntry pass, String table) {
         SourceGap gap =
                 SourceGap.ofSideOutputs(table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()));
         return pass.error() == null || control.getCatalog().gaps().contains(gap)
                 ? control.removeDataflow(pass.id(), _ -> true)
-                : control.updateCatalog(
-                        new ClusterControl.Hold.Nothing(),
-                        (catalog, _) -> CompletableFuture.completedFuture(
-                                catalog.dataflows().containsKey(pass.id()) ? List.of(gap) : List.of()));
+                : log.listOffsets(control.getCatalog().getStream(table).table().topic())
+                        .exceptionallyCompose(failure -> LogException.isDataMissing(failure) ? CompletableFuture.completedFuture(List.of()) : CompletableFuture.failedFuture(failure))
+                        .thenCompose(retained -> control.recordChanges(catalog -> {
+                            DataflowEntry failed = catalog.dataflows().get(pass.id());
+                            // Its committed offsets are known only after its writers have been fenced.
+                            return failed == null || !failed.isStopped() ? List.of()
+                                    : Stream.concat(Stream.of(gap), new SideOutputOwnership(catalog, table).listSuccession(failed, retained).stream()).toList();
+                        }));
     }
 
     /** Returns true if {@code owner} has not read a shared offset that another dataflow had passed in the {@code earlier} status. */

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -91,6 +92,19 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                         context.executor());
     }
 
+    /** Takes the next step towards the complete output of a query that had been dropped before {@code failure}. */
+    CompletableFuture<Catalog> completeDrop(QueryFailure failure) {
+        QueryLineage lineage = QueryLineage.of(context.catalog(), current);
+        QueryEntry writer = lineage.getLastWriter();
+        Dataflows.checkHealthy(CatalogLookup.getDataflow(context.catalog(), writer));
+        new StoppedWriters(context, lineage).checkOutputCommitted();
+        if (writer.endNanos() >= failure.computeEndNanos()) {
+            return context.recordChanges(List.of(failure.markReported()));
+        }
+        Remainder remainder = findRemainder(failure, writer);
+        return addVersion(remainder.definition(), Math.min(failure.computeEndNanos(), remainder.endNanos()), /* savesState= */ remainder.endNanos() < failure.computeEndNanos());
+    }
+
     /** Fails until {@code writer} has committed the missing rows, because it may still fail to. A session then repeats the statement. */
     private void checkCompleted(QueryEntry writer, long endNanos) {
         DataflowEntry dataflow = CatalogLookup.getDataflow(context.catalog(), writer);
@@ -157,15 +171,15 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
         return stateTopic.thenComposeAsync(_ -> succession.continueWithState(), context.executor());
     }
 
-    /** Returns true if the failed version was to end where an earlier failure had left the output. */
+    /** Returns true if the failed version was to end within the partial output of an earlier failure. */
     private boolean isFailedCompletion(QueryFailure failure) {
         return context.catalog().failures().stream()
                 .anyMatch(earlier -> earlier.topic().equals(failure.topic())
                         && earlier.lastVersionId() < failure.lastVersionId()
-                        && earlier.computeEndNanos() == failure.plannedEndNanos());
+                        && earlier.computeEndNanos() >= failure.plannedEndNanos());
     }
 
-    private static boolean isPermanent(Throwable problem) {
+    static boolean isPermanent(Throwable problem) {
         return Scope.unwrapFailure(problem) instanceof QueryException error
                 && error.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
     }

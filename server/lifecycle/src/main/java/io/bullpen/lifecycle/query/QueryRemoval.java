@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.environment.Scope;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -27,7 +29,8 @@ public final class QueryRemoval {
         Catalog catalog = context.catalog();
         if (CatalogLookup.findQuery(catalog, statement.name()).isEmpty()
                 && (statement.ifExists() || statement.purge())) {
-            return context.skipDrop(statement);
+            List<CatalogChange> abandoned = statement.purge() ? listAbandonments(catalog, statement.name()) : List.of();
+            return abandoned.isEmpty() ? context.skipDrop(statement) : context.recordChanges(abandoned);
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
         Dependents.checkDrop(context, statement.name());
@@ -37,6 +40,27 @@ public final class QueryRemoval {
         }
         return new FailedOutput(context, dropped)
                 .completeBefore(FailedOutput.Successor.NONE, () -> endQuery(context, statement, dropped));
+    }
+
+    /** Continues one of {@link Catalog#listIncompleteDrops}, and gives up with a notice if the rows cannot be computed any more. */
+    public static CompletableFuture<Catalog> continueDrop(ChangeContext context, QueryFailure failure) {
+        QueryEntry newest = context.catalog().queries().reversed().values().stream().filter(entry -> entry.topic().equals(failure.topic())).findFirst().orElseThrow();
+        return CompletableFuture.allOf()
+                .thenCompose(_ -> new FailedOutput(context, newest).completeDrop(failure))
+                .exceptionallyCompose(problem -> {
+                    if (!FailedOutput.isPermanent(problem)) {
+                        return CompletableFuture.failedFuture(problem);
+                    }
+                    context.notices().accept("Some partitions of topic %s lack the last results of its dropped query: %s".formatted(failure.topic(), Scope.unwrapFailure(problem).getMessage()));
+                    return context.recordChanges(List.of(failure.markReported()));
+                });
+    }
+
+    private static List<CatalogChange> listAbandonments(Catalog catalog, String name) {
+        return catalog.listIncompleteDrops().stream()
+                .filter(failure -> catalog.queries().values().stream().anyMatch(entry -> entry.topic().equals(failure.topic()) && entry.query().name().equals(name)))
+                .<CatalogChange>map(QueryFailure::markReported)
+                .toList();
     }
 
     private static CompletableFuture<Catalog> endQuery(
@@ -78,8 +102,17 @@ public final class QueryRemoval {
                 || CatalogLookup.findQuery(catalog, entry.query().name()).isPresent();
     }
 
+    /** Fails if {@code name} is a dropped query that waits until it can write its last results. */
+    public static void checkCompleted(Catalog catalog, String name) {
+        if (!listAbandonments(catalog, name).isEmpty()) {
+            throw new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "dropped query \"%s\" has failed to write its last results; make its topic writable, or give them up with DROP QUERY \"%1$s\" PURGE".formatted(name));
+        }
+    }
+
     /** A dropped query can write its topic for as long as it is in the catalog. */
     static void checkHasEnded(Catalog catalog, String name) {
+checkCompleted(catalog, name);
         if (catalog.queries().values().stream()
                 .anyMatch(entry -> entry.query().name().equals(name))) {
             throw new QueryException(

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.schema;
 
+import io.bullpen.lifecycle.query.QueryRemoval;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
@@ -173,6 +174,7 @@ public final class TableChanges {
     }
 
     private void checkNoReaders(String table) {
+context.catalog().queries().values().stream().filter(entry -> CatalogLookup.readsTable(entry, table)).forEach(entry -> QueryRemoval.checkCompleted(context.catalog(), entry.query().name()));
         List<String> readers = context.catalog().queries().values().stream()
                 .filter(entry -> CatalogLookup.readsTable(entry, table))
                 .filter(entry -> !CatalogLookup.isSuperseded(

@@ -21,7 +21,8 @@ public record LifecycleSupervisor(NodeEnvironment environment) implements QueryS
         new QueryLimiter(control, environment, term).start();
         new QueryResumer(control, environment, term).start();
         new QuerySwitcher(control, term).start();
-        new QueryCollector(control, term).start();
+        new DropCompleter(control, environment, term).start();
+new QueryCollector(control, term).start();
     }
 
     @Override

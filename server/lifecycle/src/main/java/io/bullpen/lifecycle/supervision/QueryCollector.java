@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.supervision;
 
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -89,14 +90,11 @@ record QueryCollector(ClusterControl control, Scope term) {
             Long checkpointNanos = checkpointTimes.get(entry.dataflowId());
             return entry.isCurrent() || (checkpointNanos != null && !entry.isFinishedAt(checkpointNanos));
         };
-        Set<String> topicsInUse = catalog.queries().values().stream()
-                .filter(unfinished)
-                .map(QueryEntry::topic)
+        Set<String> topicsInUse = Stream.concat(catalog.queries().values().stream().filter(unfinished).map(QueryEntry::topic), catalog.listIncompleteDrops().stream().map(QueryFailure::topic))
                 .collect(Collectors.toSet());
         Predicate<QueryEntry> interrupted = entry -> catalog.findFailure(entry.topic())
                 .filter(failure ->
-                        failure.intermediateEnds().containsKey(entry.query().id()))
-                .isPresent();
+                        failure.intermediateEnds().containsKey(entry.query().id())).isPresent() || catalog.failures().stream().anyMatch(failure -> failure.interruptsVersion(entry.query().id()));
         return unfinished.or(
                 entry -> (entry.hasOutput() || interrupted.test(entry)) && topicsInUse.contains(entry.topic()));
     }

@@ -105,7 +105,8 @@ public record ChangeContext(
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listTopicIds(latest).equals(listTopicIds(catalog))
-                    || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
+                    || !latest.listIncompleteDrops().equals(catalog.listIncompleteDrops())
+|| !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos)

@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.catalog.HistoryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -81,7 +83,24 @@ class DataflowMergeTest extends CatchUpFixture {
         runFeed(15_000);
 
         assertThat(getCatalog().queries().isEmpty())
-                .isEqualTo(CatalogLookup.findQuery(getCatalog(), "totals").isEmpty());
+                .isEqualTo(CatalogLookup.findQuery(getCatalog(), "totals").isEmpty())
+                .isEqualTo(getCatalog().history().getLast().action() == HistoryEntry.Action.DROP);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K21", message = "partitions of the purged topic")
+    void deletesTheTopicOfAPurgeThatTheHistoryLists() {
+        startCluster("off");
+        runFeed(3000);
+        simulator.awaitResult(startPurge("totals"));
+
+        var _ = cluster.executeStatement("DROP QUERY totals PURGE");
+        assertThat(simulator.runUntil(() -> getCatalog().history().getLast().action() == HistoryEntry.Action.PURGE, 5000)).isTrue();
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(15_000);
+
+        assertThat(log.listOffsets("bullpen.results.totals")).as("partitions of the purged topic").isEmpty();
     }
 
     @Test

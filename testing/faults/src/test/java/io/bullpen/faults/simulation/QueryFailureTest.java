@@ -349,17 +349,68 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K4", message = "marker rows of the dropped query")
     void completesEveryPartitionOfADroppedQueryThatFails() {
-        commitInOneWriter();
-        execute("DROP QUERY sums");
-        log.setWritable(TOPIC, false);
-        cluster.getProcess("worker").delayCommits("", 0);
-        runFeed(5000);
+failAfterDrop();
         log.setWritable(TOPIC, true);
         runFeed(10_000);
 
         assertThat(countMarkerRows()).as("marker rows of the dropped query").isEqualTo(MARKER_COUNT);
+    }
+
+    @Test
+    void completesADroppedQueryOnceAfterALongRefusal() {
+        failAfterDrop();
+        runFeed(40_000);
+        assertOutputIsCurrent("totals");
+        assertThat(verifyOutput().differences()).isEmpty();
+        log.setWritable(TOPIC, true);
+        runFeed(60_000);
+        assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
+        assertThat(readResults("sums")).doesNotHaveDuplicates();
+        assertThat(getCatalog().queries()).hasSize(1);
+        assertThat(getCatalog().dataflows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"purge", "deletion", "retention"})
+    void removesADroppedQueryWhoseLastRowsAreUnwantedOrLost(String cause) {
+        failAfterDrop();
+        assertThat(getCatalog().queries()).hasSizeGreaterThan(1);
+        switch (cause) {
+            case "purge" -> assertThatThrownBy(() -> execute("DROP QUERY sums PURGE")).hasStackTraceContaining("try again");
+            case "deletion" -> log.deleteTopic(TOPIC);
+            default -> {
+                runFeed(10_000);
+                expireEvents((int) log.listOffsets("events").getFirst().end() - 80);
+            }
+        }
+        runFeed(30_000);
+        assertThat(getCatalog().queries()).hasSize(1);
+        assertOutputIsCurrent("totals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void verifiesAQueryWhoseGapSpansReplacements(int replacementCount) {
+        String sql = getProgress("sums").entry().sql();
+        cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
+        for (int index = 1; index <= replacementCount; index++) {
+            runFeed(1000);
+            execute("CREATE OR REPLACE QUERY sums AS " + sql.replace("SUM", index + "000 + SUM"));
+        }
+        runFeed(2000);
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertFailsAlone("sums", "denies writes");
+        assertThat(verifyOutput().differences()).isEmpty();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
+
+        executeAfterCompletion("ALTER QUERY sums RESUME WITH ('start' = 'latest')");
+        log.setWritable(TOPIC, true);
+        runFeed(10_000);
+        assertOutputIsCurrent("sums");
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
     }
 
     @Test
@@ -490,6 +541,14 @@ class QueryFailureTest extends ClusterFixture {
         cluster.getProcess("worker").delayCommits("", 0);
         assertFailsAlone("sums", "denies writes");
         assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
+    }
+
+    private void failAfterDrop() {
+        commitInOneWriter();
+        execute("DROP QUERY sums");
+        log.setWritable(TOPIC, false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        runFeed(5000);
     }
 
     private void commitInOneWriter() {

@@ -1,5 +1,7 @@
 package io.bullpen.reference.verification;
 
+import java.util.Map;
+import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.QueryEntry;
@@ -45,6 +47,26 @@ record FailureIntervals(Catalog catalog) {
                 .filter(failure -> index >= 0
                         && entry.endNanos() < failure.computeEndNanos()
                         && failure.computeEndNanos() <= nextStartNanos);
+    }
+
+    /** Returns the replacements that had the output between {@code minNanos} and the end of {@code failure}, each with that interval. */
+    static List<QueryEntry> listInterruptedVersions(QueryVersions query, QueryFailure failure, long minNanos) {
+        List<QueryEntry> versions = new ArrayList<>();
+        long startNanos = Math.max(minNanos, failure.plannedEndNanos());
+        while (startNanos < failure.computeEndNanos()) {
+            var intermediate = failure.findIntermediateEnd(startNanos);
+            Optional<QueryEntry> version = query.entries().reversed().stream()
+                    .filter(entry -> !entry.hasOutput() && entry.query().id() <= failure.lastVersionId())
+                    .filter(entry -> intermediate.isPresent() ? intermediate.get().getKey() == entry.query().id() : !failure.intermediateEnds().containsKey(entry.query().id()))
+                    .findFirst();
+            if (version.isEmpty()) {
+                break;
+            }
+            long endNanos = Math.min(failure.computeEndNanos(), intermediate.map(Map.Entry::getValue).orElse(Long.MAX_VALUE));
+            versions.add(version.get().withOutputStart(startNanos).withEnd(endNanos, null));
+            startNanos = endNanos;
+        }
+        return versions;
     }
 
     /** Returns the failure whose positions tell which rows of {@code entry} were in a topic that has been deleted. */
@@ -108,7 +130,7 @@ record FailureIntervals(Catalog catalog) {
                 }
             }
         }
-        boolean endsOutput = coveredNanos >= endNanos && failure.plannedEndNanos() >= failure.computeEndNanos();
+        boolean endsOutput = coveredNanos >= endNanos && (failure.plannedEndNanos() >= failure.computeEndNanos() || listInterruptedVersions(query, failure, failure.plannedEndNanos()).stream().anyMatch(version -> version.endNanos() == failure.computeEndNanos()));
         return plans.size() <= 1
                 && historyStarts.size() <= 1
                 && (endsOutput || coveredNanos >= failure.computeEndNanos());

@@ -1,5 +1,7 @@
 package io.bullpen.reference.verification;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.data.Position;
@@ -29,13 +31,20 @@ final class QueryComparison {
     /** By version ID, the failures before which some of its rows went to a topic that has been deleted. */
     private final Map<Integer, QueryFailure> deletions = new HashMap<>();
 
+    /** Each version with the interval in which it may have committed rows, in the order of those rows. */
+    private final SequencedMap<Integer, QueryEntry> extendedVersions = new LinkedHashMap<>();
+
+    /** By version ID, the time from which its entry of {@link #partialFailures} applies, unless that is its whole output. */
+    private final Map<Integer, Long> partialStartTimes = new HashMap<>();
+
     QueryComparison(VerificationContext context, QueryVersions query, @Nullable KeySample keySample) {
         this.keySample = keySample;
         this.query = query;
         var failures = new FailureIntervals(context.catalog());
         for (QueryEntry entry : query.entries()) {
             int id = entry.query().id();
-            failures.findPartialFailure(query, entry).ifPresent(failure -> partialFailures.put(id, failure));
+            extendedVersions.putIfAbsent(id, entry);
+failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entry, failure));
             failures.findDeletion(entry).ifPresent(failure -> deletions.put(id, failure));
         }
         StandingQuery newest = query.getNewest().query();
@@ -46,6 +55,17 @@ final class QueryComparison {
 
         if (keySample != null) {
             topic.retainKeys(keySample);
+        }
+    }
+
+    private void extendOutput(QueryEntry writer, QueryFailure failure) {
+        int id = writer.query().id();
+        partialFailures.put(id, failure);
+        partialStartTimes.put(id, writer.endNanos());
+        extendedVersions.put(id, writer.withEnd(Math.clamp(failure.plannedEndNanos(), writer.endNanos(), failure.computeEndNanos()), null));
+        for (QueryEntry version : FailureIntervals.listInterruptedVersions(query, failure, writer.endNanos())) {
+            partialFailures.put(version.query().id(), failure);
+            extendedVersions.putLast(version.query().id(), version);
         }
     }
 
@@ -61,17 +81,15 @@ final class QueryComparison {
     Stream<ReferenceQuery> streamReferenceQueries() {
         return query.entries().stream().map(entry -> {
             var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
-            QueryFailure partial = partialFailures.get(entry.query().id());
-            return ReferenceQuery.of(
-                    partial == null ? entry : entry.withEnd(partial.computeEndNanos(), null),
+            return ReferenceQuery.of(extendedVersions.getOrDefault(entry.query().id(), entry),
                     keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
         });
     }
 
     /** Compares the next rows, which {@code outputById} supplies for each version of the query. */
     void compareRows(IntFunction<RowOutput> outputById) {
-        for (QueryEntry entry : query.entries()) {
-            StandingQuery version = entry.query();
+        for (QueryEntry entry : extendedVersions.values()) {
+StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
                 Set<Integer> omittingPartitions = findOmittingPartitions(entry, row);
@@ -84,7 +102,7 @@ final class QueryComparison {
 
     /** Returns the partitions that lack {@code row} if its key is in them, because a failure stopped each at its own position. */
     private Set<Integer> findOmittingPartitions(QueryEntry entry, EventRow row) {
-        QueryFailure partial = row.timeNanos() < entry.endNanos()
+        QueryFailure partial = row.timeNanos() < partialStartTimes.getOrDefault(entry.query().id(), Long.MIN_VALUE)
                 ? null
                 : partialFailures.get(entry.query().id());
         QueryFailure deletion = deletions.get(entry.query().id());

@@ -1,0 +1,15 @@
+# K47b: A failed side-output pass loses late records
+
+- State: fixed
+- Test: `SeveralStreamsTest.commitsTheRetainedLateRecordsOfAPassThatHasLostOthers`
+- Found by: a comparison of the documents with the brief
+
+**Symptom.** If one offset of a pass was in neither the source nor the archive, the late and rejected records of all its offsets were missing, in every partition,
+although Kafka still had them.
+
+**Cause.** A failed pass was removed with the offsets that it owned.
+
+**Fix.** The transaction that records the gap gives the retained, uncommitted offsets to a new pass. It is created only if a start offset rises, so the succession ends.
+
+What no longer exists cannot be classified: the lost records themselves, and a later one that only they would have made late. That is the limit of the archive ([K1](K1-archive-limits.md)),
+and the recorded gap shows it. A pass that meets compacted or truncated offsets still ends there with that gap.
