@@ -16,6 +16,9 @@ transactional ID as a tombstone, which a writer looks up before a commit that fo
 
 Attributing `NOT_ENOUGH_REPLICAS` in the writer was rejected: an outage of two brokers gives it for every topic, and would fail queries that must resume by themselves.
 
+The first attempt passed its tests and failed the script: a new leader without enough replicas reports no end offset, which the check for a split needed. That check
+now omits such a partition if neither its producer state nor another partition shows a commit.
+
 **Cost.** The other queries stall once for the writer's 60 s of retries plus 10 s. An idle writer's commit takes two more requests.
 
 **Open.** A result partition without a leader still stalls its dataflow (expected failure `BrokerFailureTest.fencesAWriterWhileOneTopicHasNoLeader`). Skipping it is unsafe:

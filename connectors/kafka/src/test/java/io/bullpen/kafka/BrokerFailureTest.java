@@ -65,7 +65,7 @@ class BrokerFailureTest {
             LogPartition healthy = cluster.createPartition("healthy");
             LogPartition strict = new LogPartition("strict", 0);
             try (var admin = cluster.openAdmin()) {
-                var topic = new NewTopic("strict", Map.of(0, List.of(0, 1, 2))).configs(Map.of("min.insync.replicas", "3"));
+                var topic = new NewTopic("strict", Map.of(0, List.of(2, 0, 1))).configs(Map.of("min.insync.replicas", "3"));
                 admin.createTopics(List.of(topic)).all().get();
             }
             cluster.awaitMetadata();

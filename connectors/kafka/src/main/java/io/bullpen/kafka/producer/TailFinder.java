@@ -1,5 +1,7 @@
 package io.bullpen.kafka.producer;
 
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
+import io.bullpen.kafka.topic.TopicClient;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.client.BrokerSession;
@@ -21,6 +23,7 @@ final class TailFinder {
     private final BrokerSession session;
     private final List<LogPartition> partitions;
     private final String firstTopic;
+private final Set<LogPartition> unreadablePartitions = new HashSet<>();
     private final Map<LogPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
 
     /** The time from which {@link #producerIdsByPartition} covers all markers. */
@@ -64,26 +67,42 @@ final class TailFinder {
         return readTailsFrom(status, written, status.isFromFencer() ? minMillis - TransactionCoordinatorClient.RAISED_TIMEOUT_MILLIS : minMillis);
     }
 
+    /** Returns the partitions that were omitted. A new leader reports no end offset while it has too few replicas. */
+    Set<LogPartition> getUnreadablePartitions() {
+        return unreadablePartitions;
+    }
+
     private void scanMarkers(long minMillis) {
-        Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, partitions).iterator();
-        for (LogPartition partition : partitions) {
-            producerIdsByPartition.put(partition, ProducerTail.readProducerIds(new FetchClient(session), partition, ranges.next(), minMillis));
-        }
+        listReadableRanges(partitions).forEach((partition, range) -> producerIdsByPartition.put(partition, ProducerTail.readProducerIds(new FetchClient(session), partition, range, minMillis)));
         scanStartMillis = minMillis;
     }
 
     private Map<LogPartition, ProducerTail> readTailsFrom(TransactionStatus status, Collection<LogPartition> written, long minMillis) {
         List<LogPartition> existing = partitions.stream().filter(written::contains).toList();
-        Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, existing).iterator();
         Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
-        for (LogPartition partition : existing) {
+listReadableRanges(existing).forEach((partition, range) -> {
             ProducerTail tail = new ProducerTail(new FetchClient(session), partition, status.producerId());
             if (status.isAborting()) {
                 tail.expectAbortMarker();
             }
-            tail.readBackwards(ranges.next(), minMillis);
-            tails.put(partition, tail);
-        }
+            tail.readBackwards(range, minMillis); tails.put(partition, tail); });
         return tails;
+    }
+
+    private Map<LogPartition, OffsetRange> listReadableRanges(List<LogPartition> selected) {
+        Map<LogPartition, OffsetRange> rangesByPartition = new LinkedHashMap<>();
+        try {
+            Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, selected).iterator();
+            selected.forEach(partition -> rangesByPartition.put(partition, ranges.next()));
+        } catch (OffsetNotAvailableException e) {
+            if (selected.size() > 1) {
+                selected.forEach(partition -> rangesByPartition.putAll(listReadableRanges(List.of(partition))));
+            } else if (new TopicClient(session, selected.getFirst().topic()).lacksLiveReplicas()) {
+                unreadablePartitions.addAll(selected);
+            } else {
+                throw e;
+            }
+        }
+        return rangesByPartition;
     }
 }

@@ -204,7 +204,7 @@ public final class TransactionCoordinatorClient {
                 transactionalId, response.producerId(), response.producerEpoch(), needsLegacyProtocol());
     }
 
-    private boolean needsLegacyProtocol() {
+    boolean needsLegacyProtocol() {
         BrokerClient client = session.getClient();
         return client.getFeatureLevel("transaction.version") < 2
                 || !client.supportsVersion(ApiKeys.WRITE_TXN_MARKERS, 2);

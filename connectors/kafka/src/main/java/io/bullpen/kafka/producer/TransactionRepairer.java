@@ -1,5 +1,6 @@
 package io.bullpen.kafka.producer;
 
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import io.bullpen.kafka.topic.TopicClient;
 import java.util.Optional;
 import io.bullpen.environment.log.LogPartition;
@@ -110,11 +111,11 @@ if (partitions.size() > 1) {
         List<TransactionStatus> candidates = selectCandidates(
                 ended.stream().filter(status -> status.isAborted() || status.isUnchecked()).toList());
         var producers = inspector.describeProducers(
-                candidates.isEmpty() ? OffsetLister.selectUnstablePartitions(session, partitions) : partitions);
+                candidates.isEmpty() ? selectUnstablePartitions(partitions) : partitions);
         TailFinder finder = new TailFinder(session, partitions, topics.getFirst());
         for (TransactionStatus status : ended) {
             Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
-            Map<LogPartition, ProducerTail> tails = candidates.contains(status) ? readTails(finder, status, states.keySet()) : Map.of();
+            Map<LogPartition, ProducerTail> tails = candidates.contains(status) ? readTails(finder, status, states) : Map.of();
             // An abort increments the epoch, and every transaction before the aborted one was committed.
             Predicate<ProducerState> isAborted = state -> status.isAborted()
                     ? state.producerEpoch() >= status.epoch() - 1
@@ -150,7 +151,7 @@ if (partitions.size() > 1) {
         for (TransactionStatus status : stalled) {
             Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
             if (selectHanging(states, _ -> true).stream().anyMatch(partition -> !unavailable.contains(partition.topic()))
-                    || (status.isAborting() && !selectMissingBatches(readTails(finder, status, states.keySet())).isEmpty())) {
+                    || (status.isAborting() && !selectMissingBatches(readTails(finder, status, states)).isEmpty())) {
                 throw Errors.NOT_COORDINATOR.exception("the transaction of %s lacks its markers in %s".formatted(status.transactionalId(), status.partitions()));
             }
         }
@@ -205,10 +206,31 @@ if (partitions.size() > 1) {
                 .filter(observation -> observation.startMillis() == status.startMillis() && !status.isFromFencer());
     }
 
-    private Map<LogPartition, ProducerTail> readTails(TailFinder finder, TransactionStatus status, Set<LogPartition> described) {
-        return findObservation(status).filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS).isPresent()
-                ? finder.readTails(status, described)
-                : finder.searchTails(status, described);
+    private Map<LogPartition, ProducerTail> readTails(TailFinder finder, TransactionStatus status, Map<LogPartition, ProducerState> states) {
+Map<LogPartition, ProducerTail> tails = findObservation(status).filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS).isPresent()
+                ? finder.readTails(status, states.keySet()) : finder.searchTails(status, states.keySet());
+        Set<LogPartition> unreadable = finder.getUnreadablePartitions();
+        if (unreadable.isEmpty()) {
+            return tails;
+        }
+        // The unreadable partitions are irrelevant only if no partition can have committed the aborted transaction.
+        int batchEpoch = status.epoch() - 1;
+        int markerEpoch = new TransactionCoordinatorClient(session, status.transactionalId()).needsLegacyProtocol() ? batchEpoch : status.epoch();
+        if (status.isFromFencer()
+                || tails.values().stream().anyMatch(tail -> tail.getCommittedEpoch() >= batchEpoch)
+                || unreadable.stream().map(states::get).anyMatch(state -> state != null && state.currentTxnStartOffset() < 0 && state.producerEpoch() >= markerEpoch)) {
+            throw Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas".formatted(status.transactionalId(), unreadable));
+        }
+        return tails;
+    }
+
+    /** Returns at least those {@code partitions} that have an open transaction. */
+    private List<LogPartition> selectUnstablePartitions(List<LogPartition> partitions) {
+        try {
+            return OffsetLister.selectUnstablePartitions(session, partitions);
+        } catch (OffsetNotAvailableException _) {
+            return partitions;
+        }
     }
 
     /** Returns the aborted batches of the last transaction that is committed in any of {@code tails}. */
