@@ -1,6 +1,5 @@
 package io.bullpen.kafka;
 
-import java.util.stream.Collectors;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
@@ -43,6 +42,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import javax.security.auth.login.LoginException;
@@ -290,8 +290,13 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
-        return Futures.collectAll(transactionalIds.stream().gather(Gatherers.windowFixed(groupSize))
-                .map(ids -> callOnIdleSession("fence the writers " + ids, session -> new WriterFencer(session, atomicTopics).fenceWriters(ids))).toList()).thenApply(groups -> groups.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+        return Futures.collectAll(transactionalIds.stream()
+                        .gather(Gatherers.windowFixed(groupSize))
+                        .map(ids -> callOnIdleSession(
+                                "fence the writers " + ids,
+                                session -> new WriterFencer(session, atomicTopics).fenceWriters(ids)))
+                        .toList())
+                .thenApply(groups -> groups.stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 
     @Override

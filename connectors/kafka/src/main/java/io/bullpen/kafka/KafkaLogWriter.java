@@ -1,6 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.producer.CommitFence;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -10,6 +9,7 @@ import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.producer.BatchSender;
+import io.bullpen.kafka.producer.CommitFence;
 import io.bullpen.kafka.producer.TransactionCoordinatorClient;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
     private final CommitFence fence;
-private final String commitAction;
+    private final String commitAction;
     private ProducerIdentity producer;
     private boolean epochUsed;
 
@@ -44,7 +44,7 @@ private final String commitAction;
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
         fence = new CommitFence(session, coordinator);
-producer = coordinator.initializeProducer();
+        producer = coordinator.initializeProducer();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.expectation.ExpectedFailure;
-import java.util.HashMap;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,12 +14,14 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.kafka.client.RetryPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,24 +65,31 @@ class BrokerFailureTest {
             LogPartition healthy = cluster.createPartition("healthy");
             LogPartition strict = new LogPartition("strict", 0);
             try (var admin = cluster.openAdmin()) {
-                var topic = new NewTopic("strict", Map.of(0, List.of(2, 0, 1))).configs(Map.of("min.insync.replicas", "3"));
+                var topic =
+                        new NewTopic("strict", Map.of(0, List.of(2, 0, 1))).configs(Map.of("min.insync.replicas", "3"));
                 admin.createTopics(List.of(topic)).all().get();
             }
             cluster.awaitMetadata();
             Map<String, LogWriter> writers = new HashMap<>();
             for (String id : List.of("committed", "aborted")) {
                 writers.put(id, cluster.log.openWriter(id).join());
-                writers.get(id).append(List.of(encodeValues(healthy, List.of(id)), encodeValues(strict, List.of(id)))).join();
+                writers.get(id)
+                        .append(List.of(encodeValues(healthy, List.of(id)), encodeValues(strict, List.of(id))))
+                        .join();
             }
             cluster.stopBroker(2);
             writers.get("committed").commit(List.of()).join();
 
-            assertThat(cluster.log.fenceWriters(List.copyOf(writers.keySet()), List.of("healthy", "strict")).join()).containsExactly("strict");
+            assertThat(cluster.log
+                            .fenceWriters(List.copyOf(writers.keySet()), List.of("healthy", "strict"))
+                            .join())
+                    .containsExactly("strict");
             assertThat(cluster.readValues(healthy)).containsExactly("committed");
 
             cluster.startBroker(2);
             assertThat(cluster.readValues(strict)).containsExactly("committed");
-            writers.forEach((id, writer) -> assertFails(writer.commit(List.of(encodeValues(healthy, List.of("stale")))), Reason.FENCED, id));
+            writers.forEach((id, writer) ->
+                    assertFails(writer.commit(List.of(encodeValues(healthy, List.of("stale")))), Reason.FENCED, id));
             assertThat(cluster.readValues(healthy)).containsExactly("committed");
         }
     }
@@ -93,12 +100,19 @@ class BrokerFailureTest {
         try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
             LogPartition healthy = cluster.createPartition("healthy");
             try (var admin = cluster.openAdmin()) {
-                admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(2))))).all().get();
+                admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(2)))))
+                        .all()
+                        .get();
             }
-            cluster.log.openWriter("writer").join().commit(List.of(encodeValues(healthy, List.of("first")))).join();
+            cluster.log
+                    .openWriter("writer")
+                    .join()
+                    .commit(List.of(encodeValues(healthy, List.of("first"))))
+                    .join();
             cluster.stopBroker(2);
             assertThat(cluster.log.fenceWriters(List.of("writer"), List.of("healthy", "single")))
-                    .as("fencing beside a partition without a leader").succeedsWithin(Duration.ofSeconds(15));
+                    .as("fencing beside a partition without a leader")
+                    .succeedsWithin(Duration.ofSeconds(15));
         }
     }
 

@@ -1,22 +1,17 @@
 package io.bullpen.kafka;
 
-import io.bullpen.expectation.ExpectedFailure;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.utils.Utils;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.batch.ProducerIdentity;
@@ -31,14 +26,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.memory.SimpleMemoryPool;
@@ -50,6 +49,7 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,7 +86,11 @@ class TransactionSafetyTest {
     static void startCluster(short transactionVersion, @TempDir Path directory) throws Exception {
         cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
-                .withProperties(Map.of("transaction.partition.verification.enable", "false", "producer.id.expiration.check.interval.ms", "50"))));
+                .withProperties(Map.of(
+                        "transaction.partition.verification.enable",
+                        "false",
+                        "producer.id.expiration.check.interval.ms",
+                        "50"))));
         try (var admin = cluster.openAdmin()) {
             var update = new FeatureUpdate(transactionVersion, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
             admin.updateFeatures(Map.of("transaction.version", update), new UpdateFeaturesOptions())
@@ -196,7 +200,9 @@ class TransactionSafetyTest {
         abortTransaction();
         cluster.readValues(partitions.getFirst());
         if (hasInterruptedRepair) {
-            session.runWithRetries(() -> session.callAnyBroker(buildInitRequest(59_999), InitProducerIdResponse.class).error().maybeThrow());
+            session.runWithRetries(() -> session.callAnyBroker(buildInitRequest(59_999), InitProducerIdResponse.class)
+                    .error()
+                    .maybeThrow());
         }
         expireProducers();
         fenceWriter();
@@ -210,7 +216,9 @@ class TransactionSafetyTest {
         splitTransaction(partitions.getLast());
         abortTransaction();
         cluster.log.fenceWriters(List.of(name + "-expired"), List.of(name)).join();
-        assertThat(cluster.readValues(partitions.getFirst())).as("records of the split transaction").containsExactly("second", "third");
+        assertThat(cluster.readValues(partitions.getFirst()))
+                .as("records of the split transaction")
+                .containsExactly("second", "third");
     }
 
     /** The topic refuses the abort marker too, and Kafka does not repeat that. */
@@ -219,7 +227,10 @@ class TransactionSafetyTest {
         LogPartition strict = cluster.createPartition(name + "-strict");
         LogWriter writer = cluster.log.openWriter(name).join();
         setConfiguration(ConfigResource.Type.TOPIC, strict.topic(), "message.timestamp.before.max.ms", "0");
-        Throwable failure = catchThrowable(writer.commit(List.of(encodeValues(partitions.getFirst(), List.of("aborted")), encodeValues(strict, List.of("refused"))))::join);
+        Throwable failure =
+                catchThrowable(writer.commit(List.of(
+                        encodeValues(partitions.getFirst(), List.of("aborted")),
+                        encodeValues(strict, List.of("refused"))))::join);
         cluster.log.fenceWriters(List.of(name), List.of(name, strict.topic())).get(30, TimeUnit.SECONDS);
         assertThat(failure).cause().hasFieldOrPropertyWithValue("topic", strict.topic());
         assertValues();
@@ -424,7 +435,8 @@ class TransactionSafetyTest {
         setConfiguration(ConfigResource.Type.BROKER, "", "producer.id.expiration.ms", "1");
         try (var admin = cluster.openAdmin()) {
             var described = List.of(new TopicPartition(name, 0), new TopicPartition(name, 1));
-            while (admin.describeProducers(described).all().get().values().stream().anyMatch(state -> !state.activeProducers().isEmpty())) {
+            while (admin.describeProducers(described).all().get().values().stream()
+                    .anyMatch(state -> !state.activeProducers().isEmpty())) {
                 Utils.sleep(20);
             }
         } finally {
@@ -432,10 +444,13 @@ class TransactionSafetyTest {
         }
     }
 
-    private static void setConfiguration(ConfigResource.Type type, String resourceName, String key, String value) throws Exception {
+    private static void setConfiguration(ConfigResource.Type type, String resourceName, String key, String value)
+            throws Exception {
         try (var admin = cluster.openAdmin()) {
             var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(type, resourceName), List.of(change))).all().get();
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(type, resourceName), List.of(change)))
+                    .all()
+                    .get();
         }
         cluster.awaitMetadata();
     }

@@ -101,7 +101,10 @@ public record Catalog(
 
     /** Returns the last failure of each dropped query whose output has yet to be completed. */
     public List<QueryFailure> listIncompleteDrops() {
-        return failures.stream().filter(QueryFailure::delaysRemoval).filter(failure -> findFailure(failure.topic()).orElseThrow().equals(failure)).toList();
+        return failures.stream()
+                .filter(QueryFailure::delaysRemoval)
+                .filter(failure -> findFailure(failure.topic()).orElseThrow().equals(failure))
+                .toList();
     }
 
     /** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */

@@ -66,9 +66,9 @@ final class CatalogBuilder {
             case SourceGap gap -> gaps.add(gap);
             case QueryFailure failure -> {
                 failures.replaceAll(earlier -> earlier.markReported().equals(failure) ? failure : earlier);
-if (!failure.reported() || !failures.contains(failure)) {
-failures.add(failure);
-}
+                if (!failure.reported() || !failures.contains(failure)) {
+                    failures.add(failure);
+                }
             }
             case HistoryEntry entry -> history = entry.appendTo(history);
             case PlanEntry entry -> plans.put(entry.dataflowId(), entry);

@@ -90,7 +90,9 @@ public record DataflowEntry(
                 points,
                 ranges,
                 List.of(),
-                false, getArchiveId(), getArchiveInput(stream).index(),
+                false,
+                getArchiveId(),
+                getArchiveInput(stream).index(),
                 List.of(),
                 null,
                 null);

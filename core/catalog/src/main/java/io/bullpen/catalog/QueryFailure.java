@@ -40,7 +40,9 @@ public record QueryFailure(
         SortedMap<Integer, Long> intermediateEnds,
 
         @Stored(value = "reported", defaultJson = "false") boolean reported,
-@Stored(value = "followsDrop", defaultJson = "false") boolean followsDrop)
+
+        @Stored(value = "followsDrop", defaultJson = "false")
+        boolean followsDrop)
         implements CatalogChange {
 
     public QueryFailure markReported() {
@@ -53,7 +55,8 @@ public record QueryFailure(
                 positions,
                 plannedEndNanos,
                 intermediateEnds,
-                /* reported= */ true, followsDrop);
+                /* reported= */ true,
+                followsDrop);
     }
 
     /** Returns true if the leader must complete the output, because no statement can name the dropped query. */
@@ -63,7 +66,8 @@ public record QueryFailure(
 
     /** Returns true if version {@code queryId} may have committed rows as a replacement, although the failure has withdrawn its output. */
     public boolean interruptsVersion(int queryId) {
-        return plannedEndNanos < computeEndNanos() && (queryId == lastVersionId || intermediateEnds.containsKey(queryId));
+        return plannedEndNanos < computeEndNanos()
+                && (queryId == lastVersionId || intermediateEnds.containsKey(queryId));
     }
 
     /** Returns true if the partitions of the result topic do not end at one event time. */

@@ -167,12 +167,17 @@ public record SideOutputOwnership(Catalog catalog, String table) {
     public List<CatalogChange> listSuccession(DataflowEntry failed, List<OffsetRange> retained) {
         List<SourcePoint> starts = failed.startPoints().stream()
                 .filter(start -> start.partition() < retained.size())
-                .map(start -> new SourcePoint(start.partition(), Math.max(start.offset(), retained.get(start.partition()).start()), start.watermarkNanos()))
+                .map(start -> new SourcePoint(
+                        start.partition(),
+                        Math.max(start.offset(), retained.get(start.partition()).start()),
+                        start.watermarkNanos()))
                 .toList();
         Map<Integer, Long> committed = failed.proposeGeneration().recovery().sideOutputOffsets();
         var released = mapPartitions(partition -> failed.getOwnedOffsets(table, partition)
-                .retainFrom(Math.max(SourcePoint.selectPoint(starts, partition).offset(), committed.getOrDefault(partition, 0L))));
-        if (failed.startPoints().containsAll(starts) || released.values().stream().allMatch(List::isEmpty)) {
+                .retainFrom(Math.max(
+                        SourcePoint.selectPoint(starts, partition).offset(), committed.getOrDefault(partition, 0L))));
+        if (failed.startPoints().containsAll(starts)
+                || released.values().stream().allMatch(List::isEmpty)) {
             return List.of();
         }
         DataflowEntry pass = failed.createPass(catalog.nextId(), table, starts, released);

@@ -18,7 +18,8 @@ class QueryFailureCoverageTest {
             List.of(Position.BEGINNING, Position.atTime(20)),
             QueryEntry.NO_END,
             new TreeMap<>(),
-            /* reported= */ false, /* followsDrop= */ false);
+            /* reported= */ false,
+            /* followsDrop= */ false);
 
     @ParameterizedTest
     @CsvSource({"7, 10, true", "8, 10, false", "8, 11, true", "8, 20, true", "8, 21, false"})

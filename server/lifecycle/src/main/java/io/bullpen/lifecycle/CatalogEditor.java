@@ -2,6 +2,7 @@ package io.bullpen.lifecycle;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scheduler;
@@ -199,6 +200,11 @@ public final class CatalogEditor {
             user.checkDrop(context.catalog(), statement);
             return QueryRemoval.dropQuery(context, statement);
         });
+    }
+
+    public CompletableFuture<Catalog> continueDrop(QueryFailure failure, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                Set.of(failure.topic()), user, notices, context -> QueryRemoval.continueDrop(context, failure));
     }
 
     public CompletableFuture<Catalog> resumeQuery(

@@ -1,7 +1,5 @@
 package io.bullpen.simulation;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +39,11 @@ public final class SimulatedLog {
     private final Set<String> createTimeTopics = new HashSet<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
     private final Set<String> unavailableTopics = new HashSet<>();
-private final Map<String, SplitTransaction> splitsById = new HashMap<>();
-private final Map<String, String> blockingTopicsById = new HashMap<>();
-private boolean splitsNextTransaction;
-private int splitCount;
-private List<String> missingSafeguards = List.of();
+    private final Map<String, SplitTransaction> splitsById = new HashMap<>();
+    private final Map<String, String> blockingTopicsById = new HashMap<>();
+    private boolean splitsNextTransaction;
+    private int splitCount;
+    private List<String> missingSafeguards = List.of();
     private int maxMarkerDelayMillis = 20;
     private double failureProbability;
     private int maxThrottleMillis;
@@ -369,12 +369,17 @@ private List<String> missingSafeguards = List.of();
             split.repairTopics(atomicTopics, nextId++, simulator.getEpochMillis());
         }
         var _ = replaceProducer(transactionalId);
-        return Stream.ofNullable(blockingTopicsById.get(transactionalId)).filter(unavailableTopics::contains).toList();
+        return Stream.ofNullable(blockingTopicsById.get(transactionalId))
+                .filter(unavailableTopics::contains)
+                .toList();
     }
 
-    CompletableFuture<Void> awaitTransactionEnds(List<String> transactionalIds) {
-        return CompletableFuture.allOf(transactionalIds.stream().flatMap(id -> Stream.ofNullable(producers.get(id)))
-                .filter(producer -> !producer.openPartitions.isEmpty()).map(producer -> producer.transactionEnd).toArray(CompletableFuture<?>[]::new));
+    List<CompletableFuture<Void>> listTransactionEnds(List<String> transactionalIds) {
+        return transactionalIds.stream()
+                .flatMap(id -> Stream.ofNullable(producers.get(id)))
+                .filter(producer -> !producer.openPartitions.isEmpty())
+                .map(producer -> producer.transactionEnd)
+                .toList();
     }
 
     boolean hasSplitTransaction(String transactionalId) {
@@ -384,8 +389,8 @@ private List<String> missingSafeguards = List.of();
     /** Fences the current producer of {@code transactionalId}, and returns its successor. */
     Producer replaceProducer(String transactionalId) {
         // As in Kafka, a new epoch erases the record of an abort.
-splitsById.remove(transactionalId);
-Producer producer = new Producer(transactionalId);
+        splitsById.remove(transactionalId);
+        Producer producer = new Producer(transactionalId);
         Producer predecessor = producers.put(transactionalId, producer);
         if (predecessor != null) {
             predecessor.fence();
@@ -398,9 +403,9 @@ Producer producer = new Producer(transactionalId);
         private final String transactionalId;
         private final Set<SimulatedPartition> openPartitions = new LinkedHashSet<>();
         private final List<SplitTransaction.Write> writes = new ArrayList<>();
-private long transactionId = nextId++;
+        private long transactionId = nextId++;
         private CompletableFuture<Void> transactionEnd = new CompletableFuture<>();
-private boolean fenced;
+        private boolean fenced;
 
         Producer(String transactionalId) {
             this.transactionalId = transactionalId;
@@ -427,7 +432,7 @@ private boolean fenced;
             SimulatedPartition partition = getPartition(chunk.partition());
             openPartitions.add(partition);
             long firstOffset = partition.getOffsets().end();
-writes.add(new SplitTransaction.Write(partition, firstOffset, chunk));
+            writes.add(new SplitTransaction.Write(partition, firstOffset, chunk));
             partition.appendRecords(transactionId, simulator.getEpochMillis(), chunk.records());
             return new OffsetRange(firstOffset, partition.getOffsets().end());
         }
@@ -466,10 +471,10 @@ writes.add(new SplitTransaction.Write(partition, firstOffset, chunk));
                         () -> partition.appendMarker(endedId, committed));
             }
             writes.clear();
-openPartitions.clear();
+            openPartitions.clear();
             transactionId = nextId++;
-transactionEnd.complete(null);
-transactionEnd = new CompletableFuture<>();
+            transactionEnd.complete(null);
+            transactionEnd = new CompletableFuture<>();
         }
 
         private void requireCurrentEpoch() {

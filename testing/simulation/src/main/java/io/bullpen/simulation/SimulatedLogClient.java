@@ -1,8 +1,7 @@
 package io.bullpen.simulation;
 
-import io.bullpen.environment.Futures;
-import java.util.Set;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -104,17 +104,21 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
-        return Futures.collectAll(transactionalIds.stream().map(id -> sendRequest(() -> log.fenceWriter(id, atomicTopics))).toList()).thenApply(topics -> topics.stream().flatMap(List::stream).collect(Collectors.toSet()));
+        return Futures.collectAll(transactionalIds.stream()
+                        .map(id -> sendRequest(() -> log.fenceWriter(id, atomicTopics)))
+                        .toList())
+                .thenApply(topics -> topics.stream().flatMap(List::stream).collect(Collectors.toSet()));
     }
 
-    
     @Override
     public CompletableFuture<Void> awaitCommits(List<String> transactionalIds) {
-        return sendRequest(() -> log.awaitTransactionEnds(transactionalIds)).thenCompose(Function.identity()).thenCompose(_ -> sendCommand(() -> {
-            if (transactionalIds.stream().anyMatch(log::hasSplitTransaction)) {
-                throw new LogException(LogException.Reason.UNAVAILABLE, "a writer is not fenced yet", null);
-            }
-        }));
+        return sendRequest(() -> log.listTransactionEnds(transactionalIds))
+                .thenCompose(Futures::collectAll)
+                .thenCompose(_ -> sendCommand(() -> {
+                    if (transactionalIds.stream().anyMatch(log::hasSplitTransaction)) {
+                        throw new LogException(LogException.Reason.UNAVAILABLE, "a writer is not fenced yet", null);
+                    }
+                }));
     }
 
     @Override

@@ -10,12 +10,17 @@ record SplitTransaction(List<Write> writes, List<SimulatedPartition> committedPa
     /** Commits copies of the aborted writes. Like the repair on Kafka, it sees only the undeleted records of {@code topics}. */
     void repairTopics(List<String> topics, long transactionId, long timestampMillis) {
         List<Write> visible = writes.stream()
-                .filter(write -> topics.contains(write.chunk().partition().topic()) && write.firstOffset() >= write.partition().getOffsets().start())
+                .filter(write -> topics.contains(write.chunk().partition().topic())
+                        && write.firstOffset() >= write.partition().getOffsets().start())
                 .toList();
-        List<Write> aborted = visible.stream().filter(write -> !committedPartitions.contains(write.partition())).toList();
+        List<Write> aborted = visible.stream()
+                .filter(write -> !committedPartitions.contains(write.partition()))
+                .toList();
         if (aborted.size() < visible.size()) {
             for (Write write : aborted) {
-                write.partition().appendRecords(transactionId, timestampMillis, write.chunk().records());
+                write.partition()
+                        .appendRecords(
+                                transactionId, timestampMillis, write.chunk().records());
                 write.partition().appendMarker(transactionId, /* committed= */ true);
             }
         }

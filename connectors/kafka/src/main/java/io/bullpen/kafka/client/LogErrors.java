@@ -45,8 +45,11 @@ public final class LogErrors {
     /** Returns the exception for an {@code error} that a broker reported for {@code topic} or one of its partitions. */
     public static RuntimeException createTopicError(Errors error, String topic, String message) {
         return switch (error) {
-            case TOPIC_AUTHORIZATION_FAILED, MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_RECORD, INVALID_TIMESTAMP ->
-                new LogException(Reason.REFUSED, topic, message, error.exception(message));
+            case TOPIC_AUTHORIZATION_FAILED,
+                    MESSAGE_TOO_LARGE,
+                    RECORD_LIST_TOO_LARGE,
+                    INVALID_RECORD,
+                    INVALID_TIMESTAMP -> new LogException(Reason.REFUSED, topic, message, error.exception(message));
             default -> error.exception(message);
         };
     }

@@ -1,10 +1,10 @@
 package io.bullpen.kafka.producer;
 
-import org.apache.kafka.common.requests.TransactionResult;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
 import java.util.List;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +27,15 @@ public final class CommitFence {
     }
 
     static void registerTombstone(BrokerSession session, TransactionStatus stalled) {
-        var _ = new TransactionCoordinatorClient(session, formatTombstoneId(stalled.getIdentity())).initializeProducer();
+        var _ = new TransactionCoordinatorClient(session, formatTombstoneId(stalled.getIdentity()))
+                .initializeProducer();
     }
 
     /** Is {@link TransactionCoordinatorClient#commitTransaction}, but aborts and throws if the previous commit has a tombstone. */
     public ProducerIdentity commitTransaction(ProducerIdentity producer) {
-        if (lastCommitted != null && lastCommitAge.getElapsedMillis() > MIN_STALL_MILLIS / 2 && hasTombstone(lastCommitted)) {
+        if (lastCommitted != null
+                && lastCommitAge.getElapsedMillis() > MIN_STALL_MILLIS / 2
+                && hasTombstone(lastCommitted)) {
             var _ = coordinator.endTransaction(producer, TransactionResult.ABORT);
             throw new ProducerFencedException("the writer was fenced while its previous commit was stalled");
         }
@@ -43,7 +46,9 @@ public final class CommitFence {
 
     private boolean hasTombstone(ProducerIdentity committed) {
         List<String> ids = List.of(formatTombstoneId(committed));
-        return !session.callWithRetries(() -> new TransactionInspector(session).describeTransactions(TransactionCoordinatorClient.findCoordinators(session, ids))).isEmpty();
+        return !session.callWithRetries(() -> new TransactionInspector(session)
+                        .describeTransactions(TransactionCoordinatorClient.findCoordinators(session, ids)))
+                .isEmpty();
     }
 
     private static String formatTombstoneId(ProducerIdentity committed) {

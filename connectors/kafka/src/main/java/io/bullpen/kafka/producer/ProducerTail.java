@@ -1,7 +1,5 @@
 package io.bullpen.kafka.producer;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.batch.OutgoingBatch;
@@ -10,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -95,7 +95,7 @@ final class ProducerTail {
                     ownBatches.add(batch);
                 } else if (batch.producerId() != producerId && batch.isControlBatch()) {
                     otherProducerIds.add(batch.producerId());
-earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
+                    earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
                 }
             }
         }

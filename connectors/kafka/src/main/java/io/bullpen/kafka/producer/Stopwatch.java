@@ -8,6 +8,7 @@ final class Stopwatch {
     private final long startMonotonicMillis = Time.SYSTEM.hiResClockMs();
 
     long getElapsedMillis() {
-        return Math.max(Time.SYSTEM.milliseconds() - startWallMillis, Time.SYSTEM.hiResClockMs() - startMonotonicMillis);
+        return Math.max(
+                Time.SYSTEM.milliseconds() - startWallMillis, Time.SYSTEM.hiResClockMs() - startMonotonicMillis);
     }
 }

@@ -1,12 +1,11 @@
 package io.bullpen.kafka.producer;
 
-import org.apache.kafka.common.errors.OffsetNotAvailableException;
-import io.bullpen.kafka.topic.TopicClient;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.FetchClient;
 import io.bullpen.kafka.topic.OffsetLister;
+import io.bullpen.kafka.topic.TopicClient;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 
 /** Reads the {@link ProducerTail}s that contain a writer's last transaction. It serves one attempt on the session's thread. */
 final class TailFinder {
@@ -23,7 +23,7 @@ final class TailFinder {
     private final BrokerSession session;
     private final List<LogPartition> partitions;
     private final String firstTopic;
-private final Set<LogPartition> unreadablePartitions = new HashSet<>();
+    private final Set<LogPartition> unreadablePartitions = new HashSet<>();
     private final Map<LogPartition, Set<Long>> producerIdsByPartition = new HashMap<>();
 
     /** The time from which {@link #producerIdsByPartition} covers all markers. */
@@ -46,7 +46,9 @@ private final Set<LogPartition> unreadablePartitions = new HashSet<>();
      * so the markers in the log complete the {@code described} partitions.
      */
     Map<LogPartition, ProducerTail> searchTails(TransactionStatus status, Set<LogPartition> described) {
-        List<LogPartition> firstPartitions = partitions.stream().filter(partition -> partition.topic().equals(firstTopic)).toList();
+        List<LogPartition> firstPartitions = partitions.stream()
+                .filter(partition -> partition.topic().equals(firstTopic))
+                .toList();
         long earliestMillis = readTailsFrom(status, firstPartitions, Long.MIN_VALUE).values().stream()
                 .mapToLong(ProducerTail::getEarliestOwnMarkerMillis)
                 .reduce(status.startMillis() < 0 ? Long.MAX_VALUE : status.startMillis(), Math::min);
@@ -64,7 +66,10 @@ private final Set<LogPartition> unreadablePartitions = new HashSet<>();
                 written.add(partition);
             }
         });
-        return readTailsFrom(status, written, status.isFromFencer() ? minMillis - TransactionCoordinatorClient.RAISED_TIMEOUT_MILLIS : minMillis);
+        return readTailsFrom(
+                status,
+                written,
+                status.isFromFencer() ? minMillis - TransactionCoordinatorClient.RAISED_TIMEOUT_MILLIS : minMillis);
     }
 
     /** Returns the partitions that were omitted. A new leader reports no end offset while it has too few replicas. */
@@ -73,26 +78,34 @@ private final Set<LogPartition> unreadablePartitions = new HashSet<>();
     }
 
     private void scanMarkers(long minMillis) {
-        listReadableRanges(partitions).forEach((partition, range) -> producerIdsByPartition.put(partition, ProducerTail.readProducerIds(new FetchClient(session), partition, range, minMillis)));
+        listReadableRanges(partitions)
+                .forEach((partition, range) -> producerIdsByPartition.put(
+                        partition,
+                        ProducerTail.readProducerIds(new FetchClient(session), partition, range, minMillis)));
         scanStartMillis = minMillis;
     }
 
-    private Map<LogPartition, ProducerTail> readTailsFrom(TransactionStatus status, Collection<LogPartition> written, long minMillis) {
-        List<LogPartition> existing = partitions.stream().filter(written::contains).toList();
+    private Map<LogPartition, ProducerTail> readTailsFrom(
+            TransactionStatus status, Collection<LogPartition> written, long minMillis) {
+        List<LogPartition> existing =
+                partitions.stream().filter(written::contains).toList();
         Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
-listReadableRanges(existing).forEach((partition, range) -> {
+        listReadableRanges(existing).forEach((partition, range) -> {
             ProducerTail tail = new ProducerTail(new FetchClient(session), partition, status.producerId());
             if (status.isAborting()) {
                 tail.expectAbortMarker();
             }
-            tail.readBackwards(range, minMillis); tails.put(partition, tail); });
+            tail.readBackwards(range, minMillis);
+            tails.put(partition, tail);
+        });
         return tails;
     }
 
     private Map<LogPartition, OffsetRange> listReadableRanges(List<LogPartition> selected) {
         Map<LogPartition, OffsetRange> rangesByPartition = new LinkedHashMap<>();
         try {
-            Iterator<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, selected).iterator();
+            Iterator<OffsetRange> ranges =
+                    OffsetLister.listConfirmedRanges(session, selected).iterator();
             selected.forEach(partition -> rangesByPartition.put(partition, ranges.next()));
         } catch (OffsetNotAvailableException e) {
             if (selected.size() > 1) {

@@ -1,29 +1,25 @@
 package io.bullpen.kafka.producer;
 
-import org.apache.kafka.common.errors.OffsetNotAvailableException;
-import io.bullpen.kafka.topic.TopicClient;
-import java.util.Optional;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.batch.OutgoingBatch;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
-import io.bullpen.kafka.client.FetchClient;
 import io.bullpen.kafka.topic.OffsetLister;
+import io.bullpen.kafka.topic.TopicClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
@@ -46,12 +42,11 @@ import org.slf4j.LoggerFactory;
  */
 final class TransactionRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionRepairer.class);
-    
 
     /** Partition leaders remember a producer for at least this long after its last marker. */
     private static final int MIN_PRODUCER_EXPIRATION_MILLIS = 30_000;
 
-private final BrokerSession session;
+    private final BrokerSession session;
     private final TransactionInspector inspector;
     private final List<String> topics;
     private final Map<Long, Marker> previousMarkersByProducer = new HashMap<>();
@@ -82,9 +77,11 @@ private final BrokerSession session;
             List<LogPartition> partitions = status.partitions().stream()
                     .filter(partition -> topics.contains(partition.topic()))
                     .toList();
-            observationsByProducer.put(status.producerId(), new Observation(status.startMillis(), partitions.size() <= 1, new Stopwatch()));
-previousMarkersByProducer.remove(status.producerId());
-if (partitions.size() > 1) {
+            observationsByProducer.put(
+                    status.producerId(),
+                    new Observation(status.startMillis(), partitions.size() <= 1, new Stopwatch()));
+            previousMarkersByProducer.remove(status.producerId());
+            if (partitions.size() > 1) {
                 samples.put(
                         status,
                         Collections.min(
@@ -108,14 +105,16 @@ if (partitions.size() > 1) {
             return;
         }
         List<LogPartition> partitions = session.getMetadata().loadPartitions(topics);
-        List<TransactionStatus> candidates = selectCandidates(
-                ended.stream().filter(status -> status.isAborted() || status.isUnchecked()).toList());
-        var producers = inspector.describeProducers(
-                candidates.isEmpty() ? selectUnstablePartitions(partitions) : partitions);
+        List<TransactionStatus> candidates = selectCandidates(ended.stream()
+                .filter(status -> status.isAborted() || status.isUnchecked())
+                .toList());
+        var producers =
+                inspector.describeProducers(candidates.isEmpty() ? selectUnstablePartitions(partitions) : partitions);
         TailFinder finder = new TailFinder(session, partitions, topics.getFirst());
         for (TransactionStatus status : ended) {
             Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
-            Map<LogPartition, ProducerTail> tails = candidates.contains(status) ? readTails(finder, status, states) : Map.of();
+            Map<LogPartition, ProducerTail> tails =
+                    candidates.contains(status) ? readTails(finder, status, states) : Map.of();
             // An abort increments the epoch, and every transaction before the aborted one was committed.
             Predicate<ProducerState> isAborted = state -> status.isAborted()
                     ? state.producerEpoch() >= status.epoch() - 1
@@ -150,9 +149,13 @@ if (partitions.size() > 1) {
         TailFinder finder = new TailFinder(session, partitions, topics.getFirst());
         for (TransactionStatus status : stalled) {
             Map<LogPartition, ProducerState> states = producers.getOrDefault(status.producerId(), Map.of());
-            if (selectHanging(states, _ -> true).stream().anyMatch(partition -> !unavailable.contains(partition.topic()))
-                    || (status.isAborting() && !selectMissingBatches(readTails(finder, status, states)).isEmpty())) {
-                throw Errors.NOT_COORDINATOR.exception("the transaction of %s lacks its markers in %s".formatted(status.transactionalId(), status.partitions()));
+            if (selectHanging(states, _ -> true).stream()
+                            .anyMatch(partition -> !unavailable.contains(partition.topic()))
+                    || (status.isAborting()
+                            && !selectMissingBatches(readTails(finder, status, states))
+                                    .isEmpty())) {
+                throw Errors.NOT_COORDINATOR.exception("the transaction of %s lacks its markers in %s"
+                        .formatted(status.transactionalId(), status.partitions()));
             }
         }
         return unavailable;
@@ -191,8 +194,10 @@ if (partitions.size() > 1) {
                 .map(Marker::partition)
                 .collect(Collectors.toSet()));
         return aborted.stream()
-                .filter(status -> findObservation(status).filter(Observation::hasSinglePartition).isEmpty())
-.filter(status -> findObservation(status).isEmpty()
+                .filter(status -> findObservation(status)
+                        .filter(Observation::hasSinglePartition)
+                        .isEmpty())
+                .filter(status -> findObservation(status).isEmpty()
                         || producers.getOrDefault(status.producerId(), Map.of()).entrySet().stream()
                                 .map(entry -> new Marker(
                                         entry.getKey(), entry.getValue().coordinatorEpoch()))
@@ -206,20 +211,31 @@ if (partitions.size() > 1) {
                 .filter(observation -> observation.startMillis() == status.startMillis() && !status.isFromFencer());
     }
 
-    private Map<LogPartition, ProducerTail> readTails(TailFinder finder, TransactionStatus status, Map<LogPartition, ProducerState> states) {
-Map<LogPartition, ProducerTail> tails = findObservation(status).filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS).isPresent()
-                ? finder.readTails(status, states.keySet()) : finder.searchTails(status, states.keySet());
+    private Map<LogPartition, ProducerTail> readTails(
+            TailFinder finder, TransactionStatus status, Map<LogPartition, ProducerState> states) {
+        Map<LogPartition, ProducerTail> tails = findObservation(status)
+                        .filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS)
+                        .isPresent()
+                ? finder.readTails(status, states.keySet())
+                : finder.searchTails(status, states.keySet());
         Set<LogPartition> unreadable = finder.getUnreadablePartitions();
         if (unreadable.isEmpty()) {
             return tails;
         }
         // The unreadable partitions are irrelevant only if no partition can have committed the aborted transaction.
         int batchEpoch = status.epoch() - 1;
-        int markerEpoch = new TransactionCoordinatorClient(session, status.transactionalId()).needsLegacyProtocol() ? batchEpoch : status.epoch();
+        int markerEpoch = new TransactionCoordinatorClient(session, status.transactionalId()).needsLegacyProtocol()
+                ? batchEpoch
+                : status.epoch();
         if (status.isFromFencer()
                 || tails.values().stream().anyMatch(tail -> tail.getCommittedEpoch() >= batchEpoch)
-                || unreadable.stream().map(states::get).anyMatch(state -> state != null && state.currentTxnStartOffset() < 0 && state.producerEpoch() >= markerEpoch)) {
-            throw Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas".formatted(status.transactionalId(), unreadable));
+                || unreadable.stream()
+                        .map(states::get)
+                        .anyMatch(state -> state != null
+                                && state.currentTxnStartOffset() < 0
+                                && state.producerEpoch() >= markerEpoch)) {
+            throw Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas"
+                    .formatted(status.transactionalId(), unreadable));
         }
         return tails;
     }
@@ -235,7 +251,10 @@ Map<LogPartition, ProducerTail> tails = findObservation(status).filter(observati
 
     /** Returns the aborted batches of the last transaction that is committed in any of {@code tails}. */
     private static Map<LogPartition, Deque<OutgoingBatch>> selectMissingBatches(Map<LogPartition, ProducerTail> tails) {
-        short committedEpoch = tails.values().stream().map(ProducerTail::getCommittedEpoch).max(Comparator.naturalOrder()).orElse((short) -1);
+        short committedEpoch = tails.values().stream()
+                .map(ProducerTail::getCommittedEpoch)
+                .max(Comparator.naturalOrder())
+                .orElse((short) -1);
         Map<LogPartition, Deque<OutgoingBatch>> missing = new LinkedHashMap<>();
         tails.forEach((partition, tail) -> missing.put(partition, tail.getAbortedBatches(committedEpoch)));
         missing.values().removeIf(Deque::isEmpty);

@@ -1,27 +1,26 @@
 package io.bullpen.kafka.producer;
 
-import io.bullpen.kafka.client.MonotonicTime;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.errors.ProducerFencedException;
-import java.util.stream.Collectors;
-import java.util.function.BiConsumer;
-import java.util.HashSet;
-import java.util.HashMap;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.MonotonicTime;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +37,10 @@ public final class WriterFencer {
     /** A transaction cannot begin and be split within this time, because that takes a restart of its coordinator. */
     private static final int MIN_SPLIT_MILLIS = 1000;
 
-private final BrokerSession session;
+    private final BrokerSession session;
     private final TransactionRepairer repairer;
-private final Map<TransactionStatus, Long> firstSeenMillisByStatus = new HashMap<>();
-private final Set<String> unavailableTopics = new HashSet<>();
+    private final Map<TransactionStatus, Long> firstSeenMillisByStatus = new HashMap<>();
+    private final Set<String> unavailableTopics = new HashSet<>();
 
     public WriterFencer(BrokerSession session, List<String> atomicTopics) {
         this.session = session;
@@ -49,7 +48,7 @@ private final Set<String> unavailableTopics = new HashSet<>();
     }
 
     /** Implements {@link io.bullpen.environment.log.LogService#fenceWriters} on the session's thread. */
- public Set<String> fenceWriters(List<String> transactionalIds) {
+    public Set<String> fenceWriters(List<String> transactionalIds) {
         Set<String> pendingIds = new LinkedHashSet<>(transactionalIds);
         while (!pendingIds.isEmpty()) {
             try {
@@ -62,11 +61,11 @@ private final Set<String> unavailableTopics = new HashSet<>();
                 LOG.warn("Cannot check the last transactions in topic {}: {}", topic, e.getMessage());
             }
         }
-return unavailableTopics;
+        return unavailableTopics;
     }
 
     private void fencePending(Set<String> pendingIds) {
-Stopwatch statusAge = new Stopwatch();
+        Stopwatch statusAge = new Stopwatch();
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.copyOf(pendingIds));
         List<TransactionStatus> statuses = new TransactionInspector(session).describeTransactions(coordinators);
         if (statuses.stream().allMatch(TransactionStatus::hasEnded)) {
@@ -74,8 +73,10 @@ Stopwatch statusAge = new Stopwatch();
             fenceEnded(coordinators, statuses, statusAge, pendingIds);
             return;
         }
-        List<TransactionStatus> unfinished = statuses.stream().filter(status -> !status.hasEnded()).toList();
-        List<TransactionStatus> stalled = unfinished.stream().filter(this::hasStalled).toList();
+        List<TransactionStatus> unfinished =
+                statuses.stream().filter(status -> !status.hasEnded()).toList();
+        List<TransactionStatus> stalled =
+                unfinished.stream().filter(this::hasStalled).toList();
         if (stalled.equals(unfinished)) {
             fenceStalled(stalled, pendingIds);
             return;
@@ -95,18 +96,24 @@ Stopwatch statusAge = new Stopwatch();
     }
 
     /** An ID remains in {@code pendingIds} if it may have had a transaction that {@code statuses} do not show. */
-    private void fenceEnded(Map<String, Node> coordinators, List<TransactionStatus> statuses, Stopwatch statusAge, Set<String> pendingIds) {
+    private void fenceEnded(
+            Map<String, Node> coordinators,
+            List<TransactionStatus> statuses,
+            Stopwatch statusAge,
+            Set<String> pendingIds) {
         Map<String, InitProducerIdRequest.Builder> requests = new LinkedHashMap<>();
         for (String id : pendingIds) {
             InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
             request.data.setTransactionTimeoutMs(TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
             requests.put(id, request);
         }
-        Map<String, Integer> expectedEpochs = statuses.stream().collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));
+        Map<String, Integer> expectedEpochs = statuses.stream()
+                .collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));
         Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
         try {
             incrementEpochs(coordinators, requests, (id, response) -> {
-                if (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0) || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS) {
+                if (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
+                        || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS) {
                     InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
                     request.data.setProducerId(response.producerId()).setProducerEpoch(response.producerEpoch());
                     confirmations.put(id, request);
@@ -120,7 +127,9 @@ Stopwatch statusAge = new Stopwatch();
 
     private boolean hasStalled(TransactionStatus unfinished) {
         long nowMillis = MonotonicTime.INSTANCE.milliseconds();
-return !unfinished.isOpen() && nowMillis - firstSeenMillisByStatus.computeIfAbsent(unfinished, _ -> nowMillis) > CommitFence.MIN_STALL_MILLIS;
+        return !unfinished.isOpen()
+                && nowMillis - firstSeenMillisByStatus.computeIfAbsent(unfinished, _ -> nowMillis)
+                        > CommitFence.MIN_STALL_MILLIS;
     }
 
     /** The outcomes of the {@code stalled} transactions are decided, and the decision to abort has fenced a writer already. */
@@ -138,9 +147,13 @@ return !unfinished.isOpen() && nowMillis - firstSeenMillisByStatus.computeIfAbse
     }
 
     /** For an open transaction, the coordinator starts to abort it and reports a retriable error. */
-    private void incrementEpochs(Map<String, Node> coordinatorsById, Map<String, InitProducerIdRequest.Builder> requestsById, BiConsumer<String, InitProducerIdResponseData> successListener) {
+    private void incrementEpochs(
+            Map<String, Node> coordinatorsById,
+            Map<String, InitProducerIdRequest.Builder> requestsById,
+            BiConsumer<String, InitProducerIdResponseData> successListener) {
         Map<String, BrokerCall> callsById = new LinkedHashMap<>();
-        requestsById.forEach((id, request) -> callsById.put(id, new BrokerCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
+        requestsById.forEach((id, request) ->
+                callsById.put(id, new BrokerCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
         session.getClient().executeCalls(List.copyOf(callsById.values()));
         List<RuntimeException> failures = new ArrayList<>();
         callsById.forEach((id, call) -> {

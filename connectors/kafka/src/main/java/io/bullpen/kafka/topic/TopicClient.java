@@ -46,9 +46,7 @@ public record TopicClient(BrokerSession session, String topic) {
                             partition.isrNodes().size()))
                     .min()
                     .orElseThrow();
-            int minInSyncCount = Math.min(
-                    replicaCount,
-                    parseMinInSyncCount(settings));
+            int minInSyncCount = Math.min(replicaCount, parseMinInSyncCount(settings));
             boolean inSync = metadata.partitions().stream()
                     .allMatch(partition -> partition.isrNodes().size() >= minInSyncCount);
             return Optional.of(new TopicDescription(
@@ -83,7 +81,9 @@ public record TopicClient(BrokerSession session, String topic) {
         int minInSyncCount = parseMinInSyncCount(readSettings(broker));
         return metadata.partitions().stream()
                 .map(partition -> partition.replicaNodes())
-                .anyMatch(ids -> ids.stream().filter(response.brokersById()::containsKey).count() < Math.min(ids.size(), minInSyncCount));
+                .anyMatch(ids ->
+                        ids.stream().filter(response.brokersById()::containsKey).count()
+                                < Math.min(ids.size(), minInSyncCount));
     }
 
     /** Returns no value only if the topic stays missing for as long as brokers may take to learn of a new one. */

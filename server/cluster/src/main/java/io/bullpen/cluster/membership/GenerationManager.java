@@ -235,7 +235,8 @@ public final class GenerationManager {
             if (successor.tasks().stream().anyMatch(membership::isAwaited)) {
                 return List.of();
             }
-            if (!generation.standbys().isEmpty() && !prepared.queryChanges().apply(catalog).isEmpty()) {
+            if (!generation.standbys().isEmpty()
+                    && !prepared.queryChanges().apply(catalog).isEmpty()) {
                 // A query fails at the last checkpoint, which the standby has passed.
                 return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
             }

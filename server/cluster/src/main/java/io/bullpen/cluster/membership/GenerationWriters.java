@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -10,6 +9,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -15,7 +13,9 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +29,21 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
         Generation next = Objects.requireNonNull(dataflow.generation());
         CompletableFuture<Set<String>> fenced = next.tasks().isEmpty()
-                ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id()).thenApply(_ -> Set.of())
+                ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
+                        .thenApply(_ -> Set.of())
                 : new GenerationWriters(log, namespace)
                         .fenceWriters(catalog, dataflow)
-                        .thenApply(topics -> {LOGGER.info("Fenced the writers of dataflow {}", dataflow.id()); return topics;});
+                        .thenApply(topics -> {
+                            LOGGER.info("Fenced the writers of dataflow {}", dataflow.id());
+                            return topics;
+                        });
         return fenced.thenCompose(unavailableTopics -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
-                .thenCompose(recovery -> isolator.prepareIsolation(catalog, dataflow.id(), recovery, addTopicFailures(failures, dataflow, unavailableTopics))
+                .thenCompose(recovery -> isolator.prepareIsolation(
+                                catalog,
+                                dataflow.id(),
+                                recovery,
+                                addTopicFailures(failures, dataflow, unavailableTopics))
                         .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
@@ -62,10 +70,22 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     }
 
     /** A writer cannot tell an unavailable topic from an outage of the log, so its own report names none. */
-    private static List<NodeMessage.GenerationFailure> addTopicFailures(List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, Set<String> unavailableTopics) {
+    private static List<NodeMessage.GenerationFailure> addTopicFailures(
+            List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, Set<String> unavailableTopics) {
         int generation = dataflow.proposeGeneration().recovery().generationNumber();
-        return Stream.concat(failures.stream(), unavailableTopics.stream().map(topic -> new NodeMessage.GenerationFailure(
-                dataflow.id(), generation, "its topic %s had fewer running replicas than its min.insync.replicas".formatted(topic),
-                /* permanent= */ false, List.of(), topic, List.of(), /* memoryExhausted= */ false))).toList();
+        return Stream.concat(
+                        failures.stream(),
+                        unavailableTopics.stream()
+                                .map(topic -> new NodeMessage.GenerationFailure(
+                                        dataflow.id(),
+                                        generation,
+                                        "its topic %s had fewer running replicas than its min.insync.replicas"
+                                                .formatted(topic),
+                                        /* permanent= */ false,
+                                        List.of(),
+                                        topic,
+                                        List.of(),
+                                        /* memoryExhausted= */ false)))
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.environment.log.LogException;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SideOutputOwnership;
@@ -13,6 +12,7 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,12 +85,19 @@ public final class SideOutputMover {
         return pass.error() == null || control.getCatalog().gaps().contains(gap)
                 ? control.removeDataflow(pass.id(), _ -> true)
                 : log.listOffsets(control.getCatalog().getStream(table).table().topic())
-                        .exceptionallyCompose(failure -> LogException.isDataMissing(failure) ? CompletableFuture.completedFuture(List.of()) : CompletableFuture.failedFuture(failure))
+                        .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
+                                ? CompletableFuture.completedFuture(List.of())
+                                : CompletableFuture.failedFuture(failure))
                         .thenCompose(retained -> control.recordChanges(catalog -> {
                             DataflowEntry failed = catalog.dataflows().get(pass.id());
                             // Its committed offsets are known only after its writers have been fenced.
-                            return failed == null || !failed.isStopped() ? List.of()
-                                    : Stream.concat(Stream.of(gap), new SideOutputOwnership(catalog, table).listSuccession(failed, retained).stream()).toList();
+                            return failed == null || !failed.isStopped()
+                                    ? List.of()
+                                    : Stream.concat(
+                                                    Stream.of(gap),
+                                                    new SideOutputOwnership(catalog, table)
+                                                            .listSuccession(failed, retained).stream())
+                                            .toList();
                         }));
     }
 

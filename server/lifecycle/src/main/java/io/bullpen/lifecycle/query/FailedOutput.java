@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -13,6 +12,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.ValueText;
 import java.util.List;
@@ -102,7 +102,10 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
             return context.recordChanges(List.of(failure.markReported()));
         }
         Remainder remainder = findRemainder(failure, writer);
-        return addVersion(remainder.definition(), Math.min(failure.computeEndNanos(), remainder.endNanos()), /* savesState= */ remainder.endNanos() < failure.computeEndNanos());
+        return addVersion(
+                remainder.definition(),
+                Math.min(failure.computeEndNanos(), remainder.endNanos()),
+                /* savesState= */ remainder.endNanos() < failure.computeEndNanos());
     }
 
     /** Fails until {@code writer} has committed the missing rows, because it may still fail to. A session then repeats the statement. */

@@ -1,15 +1,15 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.environment.Scope;
-import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
@@ -44,21 +44,33 @@ public final class QueryRemoval {
 
     /** Continues one of {@link Catalog#listIncompleteDrops}, and gives up with a notice if the rows cannot be computed any more. */
     public static CompletableFuture<Catalog> continueDrop(ChangeContext context, QueryFailure failure) {
-        QueryEntry newest = context.catalog().queries().reversed().values().stream().filter(entry -> entry.topic().equals(failure.topic())).findFirst().orElseThrow();
+        if (!context.catalog().listIncompleteDrops().contains(failure)) {
+            return CompletableFuture.completedFuture(context.catalog());
+        }
+        QueryEntry newest = context.catalog().queries().reversed().values().stream()
+                .filter(entry -> entry.topic().equals(failure.topic()))
+                .findFirst()
+                .orElseThrow();
         return CompletableFuture.allOf()
                 .thenCompose(_ -> new FailedOutput(context, newest).completeDrop(failure))
                 .exceptionallyCompose(problem -> {
                     if (!FailedOutput.isPermanent(problem)) {
                         return CompletableFuture.failedFuture(problem);
                     }
-                    context.notices().accept("Some partitions of topic %s lack the last results of its dropped query: %s".formatted(failure.topic(), Scope.unwrapFailure(problem).getMessage()));
+                    context.notices()
+                            .accept("Some partitions of topic %s lack the last results of its dropped query: %s"
+                                    .formatted(
+                                            failure.topic(),
+                                            Scope.unwrapFailure(problem).getMessage()));
                     return context.recordChanges(List.of(failure.markReported()));
                 });
     }
 
     private static List<CatalogChange> listAbandonments(Catalog catalog, String name) {
         return catalog.listIncompleteDrops().stream()
-                .filter(failure -> catalog.queries().values().stream().anyMatch(entry -> entry.topic().equals(failure.topic()) && entry.query().name().equals(name)))
+                .filter(failure -> catalog.queries().values().stream()
+                        .anyMatch(entry -> entry.topic().equals(failure.topic())
+                                && entry.query().name().equals(name)))
                 .<CatalogChange>map(QueryFailure::markReported)
                 .toList();
     }
@@ -105,14 +117,16 @@ public final class QueryRemoval {
     /** Fails if {@code name} is a dropped query that waits until it can write its last results. */
     public static void checkCompleted(Catalog catalog, String name) {
         if (!listAbandonments(catalog, name).isEmpty()) {
-            throw new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "dropped query \"%s\" has failed to write its last results; make its topic writable, or give them up with DROP QUERY \"%1$s\" PURGE".formatted(name));
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "dropped query \"%s\" has failed to write its last results; make its topic writable, or give them up with DROP QUERY \"%1$s\" PURGE"
+                            .formatted(name));
         }
     }
 
     /** A dropped query can write its topic for as long as it is in the catalog. */
     static void checkHasEnded(Catalog catalog, String name) {
-checkCompleted(catalog, name);
+        checkCompleted(catalog, name);
         if (catalog.queries().values().stream()
                 .anyMatch(entry -> entry.query().name().equals(name))) {
             throw new QueryException(

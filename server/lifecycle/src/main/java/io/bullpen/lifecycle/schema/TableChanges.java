@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.schema;
 
-import io.bullpen.lifecycle.query.QueryRemoval;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
@@ -16,6 +15,7 @@ import io.bullpen.formats.RecordFormat;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.query.OutputTopics;
+import io.bullpen.lifecycle.query.QueryRemoval;
 import io.bullpen.lifecycle.source.DerivedColumns;
 import io.bullpen.lifecycle.source.TopicSample;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -174,7 +174,10 @@ public final class TableChanges {
     }
 
     private void checkNoReaders(String table) {
-context.catalog().queries().values().stream().filter(entry -> CatalogLookup.readsTable(entry, table)).forEach(entry -> QueryRemoval.checkCompleted(context.catalog(), entry.query().name()));
+        context.catalog().queries().values().stream()
+                .filter(entry -> CatalogLookup.readsTable(entry, table))
+                .forEach(entry -> QueryRemoval.checkCompleted(
+                        context.catalog(), entry.query().name()));
         List<String> readers = context.catalog().queries().values().stream()
                 .filter(entry -> CatalogLookup.readsTable(entry, table))
                 .filter(entry -> !CatalogLookup.isSuperseded(

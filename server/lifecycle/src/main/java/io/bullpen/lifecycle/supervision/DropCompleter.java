@@ -1,21 +1,18 @@
 package io.bullpen.lifecycle.supervision;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.bullpen.catalog.QueryFailure;
-import io.bullpen.lifecycle.query.QueryRemoval;
-import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.lifecycle.CatalogEditor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Completes the output of the queries that have failed after their drop. Each attempt adds a version to the catalog, so the
@@ -27,13 +24,13 @@ final class DropCompleter {
     private static final int MAX_DOUBLING_COUNT = 14;
 
     private final ClusterControl control;
-    private final NodeEnvironment environment;
+    private final CatalogEditor editor;
     private final Scope term;
     private final Map<QueryFailure, Long> dueMillisByFailure = new HashMap<>();
 
     DropCompleter(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
-        this.environment = environment;
+        editor = QueryResumer.createEditor(control, environment, term);
         this.term = term;
     }
 
@@ -46,17 +43,16 @@ final class DropCompleter {
         List<QueryFailure> failures = catalog.listIncompleteDrops();
         dueMillisByFailure.keySet().retainAll(failures);
         return Futures.collectAll(failures.stream()
-                .filter(failure -> term.getElapsedMillis() >= dueMillisByFailure.computeIfAbsent(failure, _ -> computeDueMillis(catalog, failure.topic())))
-                .map(failure -> QueryRemoval.continueDrop(createContext(catalog), failure))
+                .filter(failure -> term.getElapsedMillis()
+                        >= dueMillisByFailure.computeIfAbsent(failure, _ -> computeDueMillis(catalog, failure.topic())))
+                .map(failure -> editor.continueDrop(failure, QueryResumer.USER, LOGGER::error))
                 .toList());
     }
 
     private long computeDueMillis(Catalog catalog, String topic) {
-        long failureCount = catalog.failures().stream().filter(failure -> failure.followsDrop() && failure.topic().equals(topic)).count();
+        long failureCount = catalog.failures().stream()
+                .filter(failure -> failure.followsDrop() && failure.topic().equals(topic))
+                .count();
         return term.getElapsedMillis() + ((long) POLL_MILLIS << Math.min(failureCount - 1, MAX_DOUBLING_COUNT));
-    }
-
-    private ChangeContext createContext(Catalog catalog) {
-        return new ChangeContext(control, environment.log(), environment.namespace(), () -> Instant.ofEpochMilli(term.getEpochMillis()), term, catalog, LOGGER::error, "coordinator", Set.of(), List.of());
     }
 }

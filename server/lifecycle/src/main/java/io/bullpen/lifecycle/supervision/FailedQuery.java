@@ -43,7 +43,10 @@ record FailedQuery(
                             && !writer.transfer().copiedAtEnd();
                     return (cutNanos < writer.endNanos() || retriesAsCopy)
                             && !recovery.checkpoint().position().isAbove(Position.atTime(cutNanos))
-                            && (!topicDeleted || QueryLineage.of(catalog, writer).findCurrent().isPresent());
+                            && (!topicDeleted
+                                    || QueryLineage.of(catalog, writer)
+                                            .findCurrent()
+                                            .isPresent());
                 })
                 .map(writer -> writer.query().id());
     }
@@ -121,11 +124,13 @@ record FailedQuery(
                 first.endNanos(),
                 collectIntermediateEnds(catalog, first, unfinished),
                 /* reported= */ false,
-/* followsDrop= */ QueryLineage.of(catalog, first).findCurrent().isEmpty() && !isAbandoned(catalog));
+                /* followsDrop= */ QueryLineage.of(catalog, first).findCurrent().isEmpty() && !isAbandoned(catalog));
     }
 
     private boolean isAbandoned(Catalog catalog) {
-        return catalog.findFailure(topic).filter(earlier -> earlier.followsDrop() && earlier.reported()).isPresent();
+        return catalog.findFailure(topic)
+                .filter(earlier -> earlier.followsDrop() && earlier.reported())
+                .isPresent();
     }
 
     /** Includes the intermediate versions of an earlier failure whose output no version has taken yet. */

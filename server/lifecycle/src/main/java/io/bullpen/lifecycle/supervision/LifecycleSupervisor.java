@@ -22,7 +22,7 @@ public record LifecycleSupervisor(NodeEnvironment environment) implements QueryS
         new QueryResumer(control, environment, term).start();
         new QuerySwitcher(control, term).start();
         new DropCompleter(control, environment, term).start();
-new QueryCollector(control, term).start();
+        new QueryCollector(control, term).start();
     }
 
     @Override

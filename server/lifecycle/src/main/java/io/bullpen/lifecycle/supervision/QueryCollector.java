@@ -1,10 +1,10 @@
 package io.bullpen.lifecycle.supervision;
 
-import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Futures;
@@ -90,11 +90,17 @@ record QueryCollector(ClusterControl control, Scope term) {
             Long checkpointNanos = checkpointTimes.get(entry.dataflowId());
             return entry.isCurrent() || (checkpointNanos != null && !entry.isFinishedAt(checkpointNanos));
         };
-        Set<String> topicsInUse = Stream.concat(catalog.queries().values().stream().filter(unfinished).map(QueryEntry::topic), catalog.listIncompleteDrops().stream().map(QueryFailure::topic))
+        Set<String> topicsInUse = Stream.concat(
+                        catalog.queries().values().stream().filter(unfinished).map(QueryEntry::topic),
+                        catalog.listIncompleteDrops().stream().map(QueryFailure::topic))
                 .collect(Collectors.toSet());
         Predicate<QueryEntry> interrupted = entry -> catalog.findFailure(entry.topic())
-                .filter(failure ->
-                        failure.intermediateEnds().containsKey(entry.query().id())).isPresent() || catalog.failures().stream().anyMatch(failure -> failure.interruptsVersion(entry.query().id()));
+                        .filter(failure -> failure.intermediateEnds()
+                                .containsKey(entry.query().id()))
+                        .isPresent()
+                || catalog.failures().stream()
+                        .anyMatch(failure ->
+                                failure.interruptsVersion(entry.query().id()));
         return unfinished.or(
                 entry -> (entry.hasOutput() || interrupted.test(entry)) && topicsInUse.contains(entry.topic()));
     }

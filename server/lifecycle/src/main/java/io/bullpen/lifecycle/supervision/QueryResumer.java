@@ -30,7 +30,7 @@ final class QueryResumer {
     /** Threads count from their second poll, so that the tasks of all dataflows can move to them first. */
     private static final int POLL_MILLIS = 10_000;
 
-    private static final SessionUser USER = SessionUser.ofTrusted("coordinator");
+    static final SessionUser USER = SessionUser.ofTrusted("coordinator");
 
     private final ClusterControl control;
     private final CatalogEditor editor;
@@ -40,7 +40,11 @@ final class QueryResumer {
     QueryResumer(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
         this.term = term;
-        editor = new CatalogEditor(
+        editor = createEditor(control, environment, term);
+    }
+
+    static CatalogEditor createEditor(ClusterControl control, NodeEnvironment environment, Scope term) {
+        return new CatalogEditor(
                 control,
                 environment.log(),
                 environment.namespace(),

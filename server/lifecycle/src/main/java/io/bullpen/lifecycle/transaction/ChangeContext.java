@@ -106,7 +106,7 @@ public record ChangeContext(
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listTopicIds(latest).equals(listTopicIds(catalog))
                     || !latest.listIncompleteDrops().equals(catalog.listIncompleteDrops())
-|| !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
+                    || !listOpenQueries(latest).equals(listOpenQueries(catalog))) {
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos)

@@ -33,7 +33,7 @@ public enum Feature {
     MERGE_OF_SEVERAL_STREAMS,
     SEVERAL_QUERY_GROUPS,
     SIDE_OUTPUT_PASS,
-SPLIT_TRANSACTION;
+    SPLIT_TRANSACTION;
 
     boolean occursIn(Catalog catalog, SimulatedLog log) {
         return switch (this) {
@@ -111,7 +111,7 @@ SPLIT_TRANSACTION;
                 catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
             case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
-case TRUNCATED_CATALOG ->
+            case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()
                                 .start()

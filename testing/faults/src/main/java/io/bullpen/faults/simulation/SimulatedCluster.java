@@ -165,7 +165,10 @@ public final class SimulatedCluster {
             case Statement.ResumeQuery resume -> editor.resumeQuery(resume, USER, _ -> {});
             case Statement.Drop drop
             when drop.kind() == Statement.ObjectKind.TABLE -> editor.dropTable(drop, USER, _ -> {});
-            case Statement.Drop drop when drop.purge() -> editor.dropQuery(drop, USER, _ -> {}).thenCompose(_ -> editor.purgeTopics(drop, USER, /* isOwner= */ false));
+            case Statement.Drop drop
+            when drop.purge() ->
+                editor.dropQuery(drop, USER, _ -> {})
+                        .thenCompose(_ -> editor.purgeTopics(drop, USER, /* isOwner= */ false));
             case Statement.Drop drop -> editor.dropQuery(drop, USER, _ -> {});
             case Statement.AddColumn add -> editor.addColumn(add, USER, _ -> {});
             case Statement.SetTableOptions set -> editor.setTableOptions(set, USER);

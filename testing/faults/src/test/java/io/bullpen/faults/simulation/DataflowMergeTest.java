@@ -1,16 +1,16 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.expectation.ExpectedFailure;
-import io.bullpen.catalog.HistoryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.List;
 import java.util.Map;
@@ -95,12 +95,16 @@ class DataflowMergeTest extends CatchUpFixture {
         simulator.awaitResult(startPurge("totals"));
 
         var _ = cluster.executeStatement("DROP QUERY totals PURGE");
-        assertThat(simulator.runUntil(() -> getCatalog().history().getLast().action() == HistoryEntry.Action.PURGE, 5000)).isTrue();
+        assertThat(simulator.runUntil(
+                        () -> getCatalog().history().getLast().action() == HistoryEntry.Action.PURGE, 5000))
+                .isTrue();
         cluster.getProcess("coordinator").kill();
         cluster.restartNode("coordinator");
         runFeed(15_000);
 
-        assertThat(log.listOffsets("bullpen.results.totals")).as("partitions of the purged topic").isEmpty();
+        assertThat(log.listOffsets("bullpen.results.totals"))
+                .as("partitions of the purged topic")
+                .isEmpty();
     }
 
     @Test

@@ -63,7 +63,8 @@ class QueryFailureTest extends ClusterFixture {
             cluster.startWorker("spare", 2);
             execute("ALTER TABLE events SET ('parallelism' = '2', 'replicas' = '2')");
             runFeed(20_000);
-            assertThat(getProgress("sums").progress().dataflow().generation().standbys()).hasSize(1);
+            assertThat(getProgress("sums").progress().dataflow().generation().standbys())
+                    .hasSize(1);
         }
         log.setAvailable(TOPIC, false);
         assertFailsAlone("sums", "min.insync.replicas");
@@ -350,7 +351,7 @@ class QueryFailureTest extends ClusterFixture {
 
     @Test
     void completesEveryPartitionOfADroppedQueryThatFails() {
-failAfterDrop();
+        failAfterDrop();
         log.setWritable(TOPIC, true);
         runFeed(10_000);
 
@@ -377,7 +378,8 @@ failAfterDrop();
         failAfterDrop();
         assertThat(getCatalog().queries()).hasSizeGreaterThan(1);
         switch (cause) {
-            case "purge" -> assertThatThrownBy(() -> execute("DROP QUERY sums PURGE")).hasStackTraceContaining("try again");
+            case "purge" ->
+                assertThatThrownBy(() -> execute("DROP QUERY sums PURGE")).hasStackTraceContaining("try again");
             case "deletion" -> log.deleteTopic(TOPIC);
             default -> {
                 runFeed(10_000);

@@ -159,9 +159,13 @@ class SeveralStreamsTest extends ClusterFixture {
         execute("CREATE QUERY totals AS " + TOTALS);
         runBothFeeds(3000);
         cluster.getProcess("worker").kill();
-        simulator.awaitResult(cluster.findLeader().orElseThrow().removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
         runFeed(1000);
-        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), log.listOffsets("events").getFirst().end()));
+        simulator.awaitResult(client.deleteRecords(
+                new LogPartition("events", 0),
+                log.listOffsets("events").getFirst().end()));
         appendEvent(0, 60_000);
         appendEvent(1, 60_000);
         cluster.startWorker("worker", 2);

@@ -1,7 +1,5 @@
 package io.bullpen.reference.verification;
 
-import java.util.Map;
-import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.QueryEntry;
@@ -10,8 +8,10 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.expression.TimeValues;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -57,12 +57,17 @@ record FailureIntervals(Catalog catalog) {
             var intermediate = failure.findIntermediateEnd(startNanos);
             Optional<QueryEntry> version = query.entries().reversed().stream()
                     .filter(entry -> !entry.hasOutput() && entry.query().id() <= failure.lastVersionId())
-                    .filter(entry -> intermediate.isPresent() ? intermediate.get().getKey() == entry.query().id() : !failure.intermediateEnds().containsKey(entry.query().id()))
+                    .filter(entry -> intermediate.isPresent()
+                            ? intermediate.get().getKey() == entry.query().id()
+                            : !failure.intermediateEnds()
+                                    .containsKey(entry.query().id()))
                     .findFirst();
             if (version.isEmpty()) {
                 break;
             }
-            long endNanos = Math.min(failure.computeEndNanos(), intermediate.map(Map.Entry::getValue).orElse(Long.MAX_VALUE));
+            long endNanos = Math.min(
+                    failure.computeEndNanos(),
+                    intermediate.map(Map.Entry::getValue).orElse(Long.MAX_VALUE));
             versions.add(version.get().withOutputStart(startNanos).withEnd(endNanos, null));
             startNanos = endNanos;
         }
@@ -130,7 +135,10 @@ record FailureIntervals(Catalog catalog) {
                 }
             }
         }
-        boolean endsOutput = coveredNanos >= endNanos && (failure.plannedEndNanos() >= failure.computeEndNanos() || listInterruptedVersions(query, failure, failure.plannedEndNanos()).stream().anyMatch(version -> version.endNanos() == failure.computeEndNanos()));
+        boolean endsOutput = coveredNanos >= endNanos
+                && (failure.plannedEndNanos() >= failure.computeEndNanos()
+                        || listInterruptedVersions(query, failure, failure.plannedEndNanos()).stream()
+                                .anyMatch(version -> version.endNanos() == failure.computeEndNanos()));
         return plans.size() <= 1
                 && historyStarts.size() <= 1
                 && (endsOutput || coveredNanos >= failure.computeEndNanos());

@@ -1,7 +1,5 @@
 package io.bullpen.reference.verification;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.data.Position;
@@ -11,7 +9,9 @@ import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RowOutput;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -44,7 +44,7 @@ final class QueryComparison {
         for (QueryEntry entry : query.entries()) {
             int id = entry.query().id();
             extendedVersions.putIfAbsent(id, entry);
-failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entry, failure));
+            failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entry, failure));
             failures.findDeletion(entry).ifPresent(failure -> deletions.put(id, failure));
         }
         StandingQuery newest = query.getNewest().query();
@@ -62,7 +62,10 @@ failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entr
         int id = writer.query().id();
         partialFailures.put(id, failure);
         partialStartTimes.put(id, writer.endNanos());
-        extendedVersions.put(id, writer.withEnd(Math.clamp(failure.plannedEndNanos(), writer.endNanos(), failure.computeEndNanos()), null));
+        extendedVersions.put(
+                id,
+                writer.withEnd(
+                        Math.clamp(failure.plannedEndNanos(), writer.endNanos(), failure.computeEndNanos()), null));
         for (QueryEntry version : FailureIntervals.listInterruptedVersions(query, failure, writer.endNanos())) {
             partialFailures.put(version.query().id(), failure);
             extendedVersions.putLast(version.query().id(), version);
@@ -81,7 +84,8 @@ failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entr
     Stream<ReferenceQuery> streamReferenceQueries() {
         return query.entries().stream().map(entry -> {
             var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
-            return ReferenceQuery.of(extendedVersions.getOrDefault(entry.query().id(), entry),
+            return ReferenceQuery.of(
+                    extendedVersions.getOrDefault(entry.query().id(), entry),
                     keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
         });
     }
@@ -89,7 +93,7 @@ failures.findPartialFailure(query, entry).ifPresent(failure -> extendOutput(entr
     /** Compares the next rows, which {@code outputById} supplies for each version of the query. */
     void compareRows(IntFunction<RowOutput> outputById) {
         for (QueryEntry entry : extendedVersions.values()) {
-StandingQuery version = entry.query();
+            StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
                 Set<Integer> omittingPartitions = findOmittingPartitions(entry, row);
@@ -102,9 +106,10 @@ StandingQuery version = entry.query();
 
     /** Returns the partitions that lack {@code row} if its key is in them, because a failure stopped each at its own position. */
     private Set<Integer> findOmittingPartitions(QueryEntry entry, EventRow row) {
-        QueryFailure partial = row.timeNanos() < partialStartTimes.getOrDefault(entry.query().id(), Long.MIN_VALUE)
-                ? null
-                : partialFailures.get(entry.query().id());
+        QueryFailure partial =
+                row.timeNanos() < partialStartTimes.getOrDefault(entry.query().id(), Long.MIN_VALUE)
+                        ? null
+                        : partialFailures.get(entry.query().id());
         QueryFailure deletion = deletions.get(entry.query().id());
         if (partial == null && deletion == null) {
             return Set.of();
