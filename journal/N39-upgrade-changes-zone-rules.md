@@ -12,3 +12,5 @@ node IDs, shares no state with a new one, and is reported as outdated (K12). The
 The list omits Bogota, Tehran, Gaza and Hebron, whose first difference is decades away from today.
 
 Cost: such a query stays exposed to K13 until it is created again. A zone that changed between a JDK's older rules and 2026a is not covered.
+
+The script passes after the fix.

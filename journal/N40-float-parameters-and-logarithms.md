@@ -9,3 +9,5 @@ with an odd last digit, so that it compares with shorter numbers as in PostgreSQ
 rounded, so the product with a float above about a million can still report an overflow.
 
 `LOG` recognized powers with `StrictMath.pow`, which is not always correctly rounded. Within one ulp of it, the engine and the reference now compute the power in decimal.
+
+The script passes after the fix.

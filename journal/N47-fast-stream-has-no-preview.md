@@ -13,3 +13,5 @@ Starting at the probed offsets would be quicker, but would bring F34 back.
 Cost: such a preview decodes a minute of the feed on one thread before its first row. It still fails above 268,435,456 records, which is 4.4 million per second or a backfill of that size.
 
 `CompleteAnswersTest.refusesAPreviewWithoutAKnownWatermarkWithinItsRecordLimit` passes a 16th of its limit, with an unchanged assertion.
+
+The script passes after the fix: 10 rows of 17 million records after 8.6 s, on a loaded machine.

@@ -11,3 +11,5 @@ The leader now keeps the marks of the last 128 checkpoints that it has polled, e
 A new leader starts without them, so under such a retention its previews start, and its ranges may start, no earlier than its takeover. Their rows are complete from that start.
 
 The same test judged `DocumentedExamplesTest` weaker than before, because F33's fix adds a time bound to an example that no longer has a preview. That is unchanged.
+
+The script passes after the fix.
