@@ -4,4 +4,12 @@
 - Test: expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired`
 - Found by: the project's own record
 
-`QueryCollector` keeps a replaced definition while its topic is in use, also after its input and its results have expired. No fix has been tried.
+`QueryCollector` keeps a replaced definition while its topic is in use, also after its input and its results have expired.
+
+No fix has been written. Reading showed that removing such a definition would give wrong answers in three places:
+
+- `QueryLineage.getOrigin` takes the first version's start, so a later replacement would silently count from a later time instead of being refused.
+- `ResultWriters` derives subscription positions, and whether a query is dropped, from the old versions' IDs and columns.
+- A new query with a past `'start'`, on any stream, joins old reference rows. Collapsing them needs a recorded limit below which such a start is refused.
+
+Each of those needs a stored summary first.

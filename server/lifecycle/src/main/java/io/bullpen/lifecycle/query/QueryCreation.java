@@ -6,6 +6,10 @@ import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.lookup.PlanningContexts;
@@ -92,6 +96,8 @@ public final class QueryCreation {
                     : CompletableFuture.completedFuture(false));
         }
         return open.thenCompose(_ -> startQueries())
+                .exceptionallyCompose(
+                        failure -> removeTopicsAfter(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
                 .thenAccept(this::reportOmittedWindows)
                 .thenApply(_ -> versions.size());
     }
@@ -198,6 +204,22 @@ public final class QueryCreation {
         return startNanos == null
                 ? placement.startAtLatest(tails, topics)
                 : topics.thenCompose(_ -> placement.startAtTime(startNanos, tails, this::reportSkippedRecords));
+    }
+
+    /** Removes the empty result topics of a refused batch, as far as Kafka allows. After another failure, it may have been recorded. */
+    private CompletableFuture<?> removeTopicsAfter(Throwable failure) {
+        if (!(Scope.unwrapFailure(failure) instanceof QueryException error)
+                || error.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+            return CompletableFuture.allOf();
+        }
+        return Futures.collectAll(topicCreations)
+                .thenCompose(_ -> Futures.collectAll(versions.stream()
+                        .filter(version -> version.draft().options().findTopic() == null)
+                        .map(version -> OutputTopics.prepareRemoval(
+                                        context, version.draft().name())
+                                .get())
+                        .toList()))
+                .exceptionally(_ -> List.of());
     }
 
     private void reportOmittedWindows(Catalog catalog) {

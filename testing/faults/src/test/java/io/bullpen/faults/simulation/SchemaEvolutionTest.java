@@ -231,6 +231,18 @@ class SchemaEvolutionTest extends ClusterFixture {
         assertThat(countRecords("bullpen.results.shares")).isPositive();
     }
 
+    @Test
+    void leavesNoTopicForACreationThatARegistryOutageRefuses() {
+        appendRecord(0, registry.registerSchema("events-value", SCHEMA.formatted(QUANTITY_FIELD)), 5L);
+        registry.setReachable(false);
+
+        assertThatThrownBy(() -> execute("CREATE QUERY refused WITH ('format' = 'json') AS SELECT name FROM events"))
+                .hasMessageContaining("cannot be reached");
+
+        assertThat(simulator.awaitResult(client.describeTopic("bullpen.results.refused")))
+                .isEmpty();
+    }
+
     private void runFeed(int durationMillis, int schemaId, Long quantity) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
             appendRecord(0, schemaId, quantity);
