@@ -11,5 +11,7 @@ although Kafka still had them.
 
 **Fix.** The transaction that records the gap gives the retained, uncommitted offsets to a new pass. It is created only if a start offset rises, so the succession ends.
 
+The first test passed without the fix. It ran `RESUME AFTER GAP`, whose new dataflow takes over unowned offsets; a dataflow that has already passed them does not.
+
 What no longer exists cannot be classified: the lost records themselves, and a later one that only they would have made late. That is the limit of the archive ([K1](K1-archive-limits.md)),
 and the recorded gap shows it. A pass that meets compacted or truncated offsets still ends there with that gap.

@@ -159,20 +159,17 @@ class SeveralStreamsTest extends ClusterFixture {
         execute("CREATE QUERY totals AS " + TOTALS);
         runBothFeeds(3000);
         cluster.getProcess("worker").kill();
-        simulator.awaitResult(cluster.findLeader()
-                .orElseThrow()
-                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
         runFeed(1000);
         simulator.awaitResult(client.deleteRecords(
                 new LogPartition("events", 0),
                 log.listOffsets("events").getFirst().end()));
         appendEvent(0, 60_000);
         appendEvent(1, 60_000);
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
         cluster.startWorker("worker", 2);
         runFeed(15_000);
-        execute("ALTER TABLE events RESUME AFTER GAP");
-        runFeed(15_000);
-
         assertThat(countRecords("bullpen.late.events")).isEqualTo(3);
         assertThat(getCatalog().gaps()).anyMatch(gap -> gap.toString().contains("side-output pass"));
         assertThat(getCatalog().dataflows().values()).noneMatch(DataflowEntry::isSideOutputPass);
