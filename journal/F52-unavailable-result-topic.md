@@ -21,7 +21,7 @@ now omits such a partition if neither its producer state nor another partition s
 
 **Cost.** The other queries stall once for the writer's 60 s of retries plus 10 s. An idle writer's commit takes two more requests.
 
-**Script.** It passes: the other query resumed 75 s after the kill.
+**Script.** It passes: the other query resumed 75 s after the kill. That run, and one that killed the leader of the topic, met a stalled commit. No run has met the missing end offset since its fix.
 
 **Open.** A result partition without a leader still stalls its dataflow (expected failure `BrokerFailureTest.fencesAWriterWhileOneTopicHasNoLeader`). Skipping it is unsafe:
 it may hold the only commit marker of a split transaction, or Kafka may omit its marker, and no later step repairs either.
