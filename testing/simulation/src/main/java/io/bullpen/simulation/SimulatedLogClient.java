@@ -105,7 +105,8 @@ final class SimulatedLogClient implements LogService {
     @Override
     public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
         return Futures.collectAll(transactionalIds.stream()
-                        .map(id -> sendRequest(() -> log.fenceWriter(id, atomicTopics)))
+                        .map(id -> process.awaitRequestDelay(id)
+                                .thenCompose(_ -> sendRequest(() -> log.fenceWriter(id, atomicTopics))))
                         .toList())
                 .thenApply(topics -> topics.stream().flatMap(List::stream).collect(Collectors.toSet()));
     }
@@ -128,7 +129,7 @@ final class SimulatedLogClient implements LogService {
 
     @Override
     public boolean isRequestQuotaExceeded() {
-        return false;
+        return process.isRequestQuotaExceeded();
     }
 
     @Override

@@ -16,6 +16,7 @@ public final class SimulatedProcess {
     private int pauseCount;
     private long clockErrorMillis;
     private String delayedPrefix = "";
+    private boolean requestQuotaExceeded;
     private long delayedUntilMillis;
     private String delayedWriterPrefix = "";
     private long commitDelayMillis;
@@ -64,10 +65,19 @@ public final class SimulatedProcess {
         disconnectedUntilMillis = Math.max(disconnectedUntilMillis, simulator.getElapsedMillis() + durationMillis);
     }
 
-    /** Delays the fetches of topics, and the opening of transactional IDs, whose names start with {@code prefix}. */
+    /** Delays the fetches of topics, and the opening and fencing of transactional IDs, whose names start with {@code prefix}. */
     public void delayRequests(String prefix, long durationMillis) {
         delayedPrefix = prefix;
         delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Only the clients of the broker whose request quota is exceeded notice it. */
+    public void setRequestQuotaExceeded(boolean exceeded) {
+        requestQuotaExceeded = exceeded;
+    }
+
+    boolean isRequestQuotaExceeded() {
+        return requestQuotaExceeded;
     }
 
     /** Completes when a request for the topic or transactional ID {@code name} may leave. */

@@ -29,6 +29,12 @@ public final class FetchClient {
 
     private static final int REFUSAL_MEMORY_MILLIS = 30_000;
 
+    /** A reader gets no record until the whole response has arrived, which takes long on a saturated network. */
+    private static final int MAX_TRANSFER_MILLIS = 3000;
+
+    /** Bounds the loss of throughput if a delay does not depend on the size. */
+    private static final int MIN_SLOW_RESPONSE_BYTES = 256 << 10;
+
     private final BrokerSession session;
     private final long maxThrottleMillis;
 
@@ -79,6 +85,7 @@ public final class FetchClient {
         if (atEndOfLog) {
             session.getClient().awaitRequestQuota();
         }
+        long startMillis = getUnthrottledMillis();
         while (!pending.isEmpty()) {
             // The client delays a request until the throttle time of its connection has passed.
             session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
@@ -95,6 +102,9 @@ public final class FetchClient {
             }
         }
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
+        limitTransferTime(
+                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() / Math.max(1, requests.size()),
+                getUnthrottledMillis() - startMillis);
         int partitionMaxBytes = requests.values().stream()
                 .flatMap(request -> request.topics().stream())
                 .flatMap(topic -> topic.partitions().stream())
@@ -121,6 +131,19 @@ public final class FetchClient {
             throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
         }
         return FetchResponse.recordsOrFail(answer);
+    }
+
+    private void limitTransferTime(long responseBytes, long durationMillis) {
+        if (durationMillis > MAX_TRANSFER_MILLIS / 4 && !session.getClient().isRequestQuotaExceeded()) {
+            maxResponseBytes = Math.min(
+                    maxResponseBytes,
+                    Math.max(MIN_SLOW_RESPONSE_BYTES, responseBytes * MAX_TRANSFER_MILLIS / durationMillis));
+        }
+    }
+
+    private long getUnthrottledMillis() {
+        return MonotonicTime.INSTANCE.hiResClockMs()
+                - session.getClient().getThrottle().getTotalMillis();
     }
 
     private FetchRequest.SimpleBuilder buildRequest(FetchRequestData request) {

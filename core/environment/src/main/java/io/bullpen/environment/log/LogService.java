@@ -73,6 +73,11 @@ public interface LogService extends AutoCloseable {
     /** Returns true if a quota on requests has recently delayed this process. While it is exceeded, the log refuses every fetch. */
     boolean isRequestQuotaExceeded();
 
+    /** Returns true if a quota limits reading, so that another reader would slow the others. */
+    default boolean isQuotaExceeded() {
+        return isFetchQuotaExceeded() || isRequestQuotaExceeded();
+    }
+
     /** Returns the delay before a periodic lookup, which must leave an exceeded request quota to fetches and commits. */
     default long getPollDelayMillis(long normalDelayMillis) {
         return isRequestQuotaExceeded() ? Math.max(normalDelayMillis, THROTTLED_POLL_DELAY_MILLIS) : normalDelayMillis;

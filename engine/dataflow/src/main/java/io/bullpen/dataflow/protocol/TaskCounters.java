@@ -15,6 +15,10 @@ public final class TaskCounters {
         values.merge(metric, value, Math::max);
     }
 
+    public long getValue(TaskMetric metric) {
+        return values.getOrDefault(metric, 0L);
+    }
+
     public Map<TaskMetric, Long> copyValues() {
         return new EnumMap<>(values);
     }

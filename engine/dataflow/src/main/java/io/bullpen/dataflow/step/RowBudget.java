@@ -3,6 +3,7 @@ package io.bullpen.dataflow.step;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses how many rows each reader releases in a step. One event may yield no output or a hundred rows, so the budget
@@ -11,13 +12,20 @@ import java.util.TreeMap;
 public final class RowBudget {
     private static final int HISTORY_STEPS = 8;
 
+    /** On a saturated network, a step that waits longer would delay commits by as much, and gain nothing. */
+    private static final long MAX_WAIT_MILLIS = 3000;
+
     private final TaskSettings settings;
+    private final LongSupplier waitMillis;
+    private final NavigableMap<Long, Long> startMillisByStep = new TreeMap<>();
     private final NavigableMap<Long, Integer> budgetsOfFullSteps = new TreeMap<>();
     private int currentRows;
     private int targetRows;
     private long observedStep;
 
-    RowBudget(TaskSettings settings) {
+    /** {@code waitMillis} is a clock that stops while the task computes, because smaller steps would add to that time. */
+    RowBudget(TaskSettings settings, LongSupplier waitMillis) {
+        this.waitMillis = waitMillis;
         this.settings = settings;
         currentRows = getInitialRows(settings);
         targetRows = currentRows;
@@ -33,20 +41,37 @@ public final class RowBudget {
             budgetsOfFullSteps.put(step, currentRows);
         }
         budgetsOfFullSteps.headMap(step - HISTORY_STEPS).clear();
+        startMillisByStep.put(step, waitMillis.getAsLong());
         currentRows = targetRows;
         return currentRows;
     }
 
     /** Takes one task's bytes in {@code step} into account. The busiest task of the latest step decides. */
     void observeStep(long step, long byteCount) {
+        long timelyRows = computeTimelyRows(step);
+        targetRows = (int) Math.min(targetRows, timelyRows);
         Integer budget = budgetsOfFullSteps.get(step);
         if (step < observedStep || (budget == null && byteCount <= settings.maxStepBytes())) {
             return;
         }
         long stepRows = budget == null ? currentRows : budget;
         long fittingRows = Math.min(stepRows * 4, stepRows * settings.maxStepBytes() / Math.max(1, byteCount));
-        int rows = Math.clamp(fittingRows, Math.max(1, settings.maxStepRows() / 256), settings.maxStepRows());
+        int rows = Math.clamp(
+                Math.min(fittingRows, timelyRows), Math.max(1, settings.maxStepRows() / 256), settings.maxStepRows());
         targetRows = step == observedStep ? Math.min(targetRows, rows) : rows;
         observedStep = step;
+    }
+
+    /** Returns the budget with which the steps that have just finished, up to {@code step}, would not have waited too long. */
+    private long computeTimelyRows(long step) {
+        var finished = startMillisByStep.headMap(step, true);
+        if (finished.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long stepMillis =
+                Math.max(1, waitMillis.getAsLong() - finished.firstEntry().getValue());
+        finished.clear();
+        long stepRows = budgetsOfFullSteps.getOrDefault(step, currentRows);
+        return Math.max(getInitialRows(settings), stepRows * MAX_WAIT_MILLIS / stepMillis);
     }
 }

@@ -8,7 +8,9 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
+import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.environment.Scope;
@@ -95,6 +97,7 @@ public final class Sequencer {
             DataflowEntry dataflow,
             TaskSettings settings,
             int intervalMillis,
+            TaskCounters counters,
             CheckpointTimer checkpoints,
             Consumer<TaskMessage.StepStart> announcer) {
         this.scope = scope;
@@ -103,7 +106,7 @@ public final class Sequencer {
         this.announcer = announcer;
         this.checkpoints = checkpoints;
         this.intervalMillis = intervalMillis;
-        rowBudget = new RowBudget(settings);
+        rowBudget = new RowBudget(settings, () -> scope.getElapsedMillis() - counters.getValue(TaskMetric.BUSY_MILLIS));
         spanBudget = new SpanBudget(settings.maxStepBytes());
         Generation generation = Objects.requireNonNull(dataflow.generation());
         followedEnds = generation.active() ? null : new TreeSet<>();

@@ -119,7 +119,8 @@ final class RunningTask {
         checkpoints = new CheckpointCollector(links, scope, store, timer);
         publisher = new StepPublisher(task, host, timer);
         sequencer = links.isSequencerTask()
-                ? new Sequencer(scope, task.dataflow(), settings, stepIntervalMillis, timer, this::announceStep)
+                ? new Sequencer(
+                        scope, task.dataflow(), settings, stepIntervalMillis, counters, timer, this::announceStep)
                 : null;
         reporter = new ProgressReporter(
                 links, scope, settings.computeFetchIntervalMillis(task.getTaskCount()), this::reportProgress);

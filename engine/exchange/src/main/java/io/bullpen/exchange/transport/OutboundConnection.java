@@ -26,10 +26,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** A new generation opens all links at once, so a TLS handshake may wait behind hundreds of others at the peer. */
     private static final int HANDSHAKE_INTERVALS = 9 * TransportSettings.PINGS_PER_TIMEOUT;
 
+    /**
+     * On a saturated network, TCP pauses a connection for seconds, and the restart after a failed link would add traffic.
+     * So the timeout is longer by this factor if the peer answers on another connection.
+     */
+    private static final int CONGESTED_TIMEOUT_FACTOR = 7;
+
     private final TransportSettings settings;
     private final IntSupplier linkCount;
     private final EventLoop loop;
     private final Consumer<String> failureHandler;
+    private final Consumer<Runnable> prober;
     private final Deque<ByteSlice> queue = new ArrayDeque<>();
     private long queuedBytes;
     private @Nullable Channel channel;
@@ -42,13 +49,21 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Counts timer runs, not elapsed time, so that a pause of this process is not attributed to the peer. */
     private int silentIntervalCount;
 
-    /** Creates a connection that calls {@code failureHandler} at most once, with the reason. */
+    private boolean congested;
+
+    /**
+     * Creates a connection that calls {@code failureHandler} at most once, with the reason.
+     *
+     * @param prober runs its argument if the peer answers on a new connection
+     */
     OutboundConnection(
             ByteSlice handshake,
             TransportSettings settings,
             IntSupplier linkCount,
             EventLoop loop,
+            Consumer<Runnable> prober,
             Consumer<String> failureHandler) {
+        this.prober = prober;
         this.linkCount = linkCount;
         this.settings = settings;
         this.loop = loop;
@@ -155,10 +170,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void checkLiveness() {
-        if (++silentIntervalCount >= TransportSettings.PINGS_PER_TIMEOUT) {
+        boolean late = ++silentIntervalCount >= TransportSettings.PINGS_PER_TIMEOUT / 2;
+        congested &= late;
+        if (silentIntervalCount >= TransportSettings.PINGS_PER_TIMEOUT * (congested ? CONGESTED_TIMEOUT_FACTOR : 1)) {
             failConnection("the peer has not answered for at least "
                     + settings.failureTimeout().toMillis() + " ms");
         } else if (!failed) {
+            if (late && !congested && channel != null) {
+                prober.accept(() -> congested = true);
+            }
             if (!sentMessageInInterval) {
                 enqueueBytes(PING_FRAME);
             }

@@ -4,11 +4,13 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -21,6 +23,9 @@ final class OutboundLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(OutboundLink.class);
     private static final SecureRandom LINK_IDS = new SecureRandom();
 
+    /** A congested network drops some of them. */
+    private static final int PROBE_COUNT = 3;
+
     private final long linkId = LINK_IDS.nextLong();
     private final String address;
     private final InetSocketAddress unresolvedAddress;
@@ -30,6 +35,7 @@ final class OutboundLink {
     private final Function<ChannelHandler, Bootstrap> connector;
     private final Transport.Listener listener;
     private @Nullable OutboundConnection connection;
+    private @Nullable InetSocketAddress resolvedAddress;
     private long connectionCount;
 
     OutboundLink(
@@ -77,12 +83,22 @@ final class OutboundLink {
                 .putInt(Protocol.VERSION)
                 .putLong(linkId)
                 .putLong(++connectionCount);
-        OutboundConnection opened =
-                new OutboundConnection(ByteSlice.of(handshake.array()), settings, linkCount, loop, this::reportFailure);
+        OutboundConnection opened = new OutboundConnection(
+                ByteSlice.of(handshake.array()), settings, linkCount, loop, this::probePeer, this::reportFailure);
         // Resolving a host name blocks, which would delay the other links of the event loop.
         var _ = CompletableFuture.supplyAsync(this::resolveAddress, Thread::startVirtualThread)
                 .thenAcceptAsync(resolved -> connectSocket(opened, resolved), loop);
         return opened;
+    }
+
+    private void probePeer(Runnable answerListener) {
+        for (int index = 0; index < PROBE_COUNT; index++) {
+            var _ = connector
+                    .apply(new ConnectionProbe(settings.failureTimeout(), answerListener))
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
+                            settings.failureTimeout().toMillis())
+                    .connect(Objects.requireNonNull(resolvedAddress));
+        }
     }
 
     private InetSocketAddress resolveAddress() {
@@ -90,6 +106,7 @@ final class OutboundLink {
     }
 
     private void connectSocket(OutboundConnection opened, InetSocketAddress resolved) {
+        resolvedAddress = resolved;
         var _ = connector.apply(opened).connect(resolved).addListener(result -> {
             if (!result.isSuccess()) {
                 opened.failConnection(String.valueOf(result.cause()));

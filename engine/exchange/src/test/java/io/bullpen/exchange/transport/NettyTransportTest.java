@@ -127,6 +127,22 @@ class NettyTransportTest {
     }
 
     @Test
+    void keepsASilentLinkWhosePeerAnswersOnAnotherConnection() throws IOException {
+        Node sender = startNode(0, Duration.ofSeconds(3));
+        try (ServerSocket server = new ServerSocket(0, 10, LOOPBACK)) {
+            sender.sendText(server.getLocalPort(), "");
+            try (Socket congested = server.accept();
+                    Socket probe = server.accept()) {
+                probe.getOutputStream().write(Protocol.VERSION);
+
+                int byteCount = Protocol.HANDSHAKE_BYTES + (TransportSettings.PINGS_PER_TIMEOUT + 2) * Integer.BYTES;
+                assertThat(congested.getInputStream().readNBytes(byteCount)).hasSize(byteCount);
+                assertThat(sender.failures).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void keepsIdleLinkOpen() throws InterruptedException {
         Node sender = startNode(0, Duration.ofSeconds(2));
         sender.sendText(startNode(0, Duration.ofSeconds(2)).getPort(), "");

@@ -23,6 +23,11 @@ public final class LatencyEstimate {
     private long commitIntervalMillis;
     private long lastHighMillis;
     private long lastMissMillis = Long.MIN_VALUE;
+    private long lastCutMillis = Long.MIN_VALUE;
+    private long initialOffsetSum = Long.MAX_VALUE;
+
+    /** The last time at which the dataflow had not read a record since the first sample. */
+    private long coldMillis = Long.MIN_VALUE;
 
     /** A sum of source offsets, and an event time. */
     record Progress(long offsetSum, long timeNanos) {
@@ -46,6 +51,10 @@ public final class LatencyEstimate {
      */
     void addSample(long timeMillis, Progress available, Progress processed) {
         nowMillis = timeMillis;
+        initialOffsetSum = Math.min(initialOffsetSum, processed.offsetSum());
+        if (processed.offsetSum() == initialOffsetSum) {
+            coldMillis = timeMillis;
+        }
         unprocessedSamples.addLast(new Sample(timeMillis, available));
         unprocessedSamples.removeIf(sample -> processed.hasReached(sample.available()));
         if (!unprocessedSamples.isEmpty() && getOldestAgeMillis() > MAX_LOW_MILLIS) {
@@ -73,18 +82,33 @@ public final class LatencyEstimate {
         lastHighMillis = timeMillis;
     }
 
+    /** Records a merge or a plan change, whose delay would add to that of another. */
+    void recordCut() {
+        lastCutMillis = nowMillis;
+    }
+
+    boolean hasRecentCut() {
+        return lastCutMillis + TARGET_MILLIS > nowMillis;
+    }
+
     public boolean isLow() {
         return lastHighMillis < nowMillis;
     }
 
     /** Returns true if latency has been low for several seconds. */
     public boolean isSettled() {
-        return nowMillis - lastHighMillis >= SETTLING_MILLIS;
+        return nowMillis - lastHighMillis >= SETTLING_MILLIS && !hasRecentCut();
     }
 
     /** Returns true, for a limited time, if latency is within the target again but has not settled. */
     boolean isRecovering() {
         return lastMissMillis < nowMillis && lastMissMillis + MAX_RECOVERY_MILLIS > nowMillis && !isSettled();
+    }
+
+    /** Returns true, for a limited time after the first records, until latency has settled or misses the target. */
+    boolean isWarmingUp() {
+        return lastMissMillis < nowMillis
+                && coldMillis + (isSettled() ? SETTLING_MILLIS : MAX_RECOVERY_MILLIS) > nowMillis;
     }
 
     private long getOldestAgeMillis() {

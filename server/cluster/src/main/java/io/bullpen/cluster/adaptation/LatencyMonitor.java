@@ -1,6 +1,7 @@
 package io.bullpen.cluster.adaptation;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Merge;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
@@ -43,6 +44,9 @@ public final class LatencyMonitor {
         if (!status.isRunning(dataflow)) {
             getEstimate(dataflow).recordOutage(term.getElapsedMillis());
             return;
+        }
+        if (dataflow.merges().stream().anyMatch(Merge::isPending)) {
+            getEstimate(dataflow).recordCut();
         }
         List<TaskStatus.PartitionStatus> partitions = status.listTasks(dataflow).stream()
                 .flatMap(task -> task.partitions().stream())

@@ -7,6 +7,7 @@ import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.planner.skew.KeySplitChooser;
@@ -18,7 +19,12 @@ import org.slf4j.LoggerFactory;
 
 /** Records a new plan version for a dataflow when its recent frequent keys call for other key splits. */
 public record PlanAdapter(
-        ClusterControl control, SampleCollector samples, LatencyMonitor latency, PlanCostCache costCache, Scope term) {
+        ClusterControl control,
+        LogService log,
+        SampleCollector samples,
+        LatencyMonitor latency,
+        PlanCostCache costCache,
+        Scope term) {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
     private static final int POLL_MILLIS = 250;
 
@@ -27,14 +33,22 @@ public record PlanAdapter(
     }
 
     private CompletableFuture<?> adaptNextDataflow() {
+        // Under a quota the tasks are not the bottleneck, and a hold lasts until a delayed fetch of the catalog.
+        if (log.isQuotaExceeded()) {
+            return CompletableFuture.completedFuture(null);
+        }
         Catalog catalog = control.getCatalog();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             List<KeySplit> current =
                     catalog.getPlan(dataflow.id()).getLatest().choices().keySplits();
             List<KeySplit> chosen = chooseSplits(catalog, dataflow, current);
-            // A dataflow that misses the latency target, or approaches it for the first time, may need the split
-            // urgently.
-            if (!chosen.equals(current) && !latency.getEstimate(dataflow).isRecovering()) {
+            // A dataflow that misses the latency target may need the split urgently.
+            LatencyEstimate estimate = latency.getEstimate(dataflow);
+            if (!chosen.equals(current)
+                    && !estimate.isRecovering()
+                    && !estimate.isWarmingUp()
+                    && !estimate.hasRecentCut()) {
+                estimate.recordCut();
                 return recordSplits(dataflow.id(), chosen).exceptionally(failure -> {
                     LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
                     return catalog;

@@ -60,6 +60,10 @@ public final class CatalogWriter {
         }
     }
 
+    public boolean isRenewing() {
+        return !lastRenewal.isDone();
+    }
+
     /** Waits for a quota outside the queue, because a standby would take over while the lease renewals wait too. */
     public CompletableFuture<Void> commitChunk(RecordChunk chunk) {
         long throttleMillis = writer.getThrottleMillis();

@@ -58,6 +58,10 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final int RETRY_MILLIS = 500;
     private static final long FIRST_HEARTBEAT_TIMEOUT_MILLIS = 4000;
+
+    /** Exceeds the failover of a bundled broker. */
+    private static final long PREPARATION_TIMEOUT_MILLIS = 10_000;
+
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
     private final LeaderEntry identity;
@@ -77,6 +81,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     /** The consecutive terms without a heartbeat. If no worker runs, each change of the leader only closes SQL sessions. */
     private int silentTermCount;
+
+    /** The consecutive terms that ended during a slow preparation, which may take as long on every coordinator. */
+    private int stalledTermCount;
 
     /**
      * Creates a standby.
@@ -199,6 +206,10 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         Leader current = leader;
         if (message instanceof NodeMessage.ProfileReply reply) {
             profiles.onReply(reply);
+        } else if (message instanceof NodeMessage.LeaseExtension(String leaderToken)) {
+            Optional.ofNullable(getCatalog().leader())
+                    .filter(recorded -> recorded.formatToken().equals(leaderToken))
+                    .ifPresent(_ -> lease.resetTimeout());
         } else if (current != null && message instanceof NodeMessage.HoldReply) {
             current.onMessage(message);
         } else if (current != null
@@ -245,7 +256,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         startTerm();
                     } else {
                         if (recorded != null) {
-                            environment.sendMessage(recorded.address(), new NodeMessage.Ping());
+                            environment.sendToLeader(recorded, new NodeMessage.LeaseInquiry(identity.address()));
                         }
                         scope.schedule(
                                 lease.isRenewed()
@@ -276,9 +287,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                                 writer,
                                 statistics,
                                 supervisor,
-                                FIRST_HEARTBEAT_TIMEOUT_MILLIS << Math.min(silentTermCount, MAX_TIMEOUT_DOUBLINGS));
-                        newTerm.addCloseAction(
-                                () -> silentTermCount = elected.hasHeardFromWorker() ? 0 : silentTermCount + 1);
+                                FIRST_HEARTBEAT_TIMEOUT_MILLIS << Math.min(silentTermCount, MAX_TIMEOUT_DOUBLINGS),
+                                PREPARATION_TIMEOUT_MILLIS << Math.min(stalledTermCount, MAX_TIMEOUT_DOUBLINGS));
+                        newTerm.addCloseAction(() -> {
+                            silentTermCount = elected.hasHeardFromWorker() ? 0 : silentTermCount + 1;
+                            stalledTermCount = elected.hasStalledPreparation() ? stalledTermCount + 1 : 0;
+                        });
                         elected.start();
                         leader = elected;
                         startMonitors(newTerm, writer, elected.getSamples());
@@ -290,7 +304,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         LatencyMonitor latency = new LatencyMonitor(this, newTerm);
         latency.start();
         PlanCostCache costs = new PlanCostCache(this, newTerm, planningThread);
-        new PlanAdapter(this, samples, latency, costs, newTerm).start();
+        new PlanAdapter(this, environment.log(), samples, latency, costs, newTerm).start();
         new ParallelismAdapter(this, costs, newTerm).start();
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();

@@ -31,11 +31,15 @@ import java.util.function.Predicate;
 final class Leader {
     static final int LEASE_RENEWAL_MILLIS = 1000;
 
+    /** Brokers refuse every fetch while other requests exceed a request quota. Workers end a hold after 8 s without a renewal. */
+    private static final int THROTTLED_RENEWAL_MILLIS = 5000;
+
     private static final int TICK_MILLIS = 50;
     private static final int PROBE_INTERVAL_MILLIS = 1000;
 
     private final NodeEnvironment environment;
     private final long firstHeartbeatDeadlineMillis;
+    private final long preparationTimeoutMillis;
     private final Scope term;
     private final CatalogWriter writer;
     private final Membership membership;
@@ -52,6 +56,7 @@ final class Leader {
     /** The catalog version after which a starting node needs a transaction. */
     private long requestedVersion = -1;
 
+    private long lastRenewalMillis;
     private long nextResultId;
     private long lastTickMillis;
     private volatile ClusterStatus status = new ClusterStatus(List.of());
@@ -62,7 +67,9 @@ final class Leader {
             CatalogWriter writer,
             StatisticsStore statistics,
             QueryIsolator isolator,
-            long firstHeartbeatTimeoutMillis) {
+            long firstHeartbeatTimeoutMillis,
+            long preparationTimeoutMillis) {
+        this.preparationTimeoutMillis = preparationTimeoutMillis;
         this.environment = environment;
         firstHeartbeatDeadlineMillis = term.getElapsedMillis() + firstHeartbeatTimeoutMillis;
         this.term = term;
@@ -92,9 +99,7 @@ final class Leader {
 
     void start() {
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
-        term.schedulePeriodically(
-                PROBE_INTERVAL_MILLIS,
-                () -> membership.probeWorkers(address -> environment.sendMessage(address, new NodeMessage.Probe())));
+        term.schedulePeriodically(PROBE_INTERVAL_MILLIS, () -> membership.probeWorkers(environment::sendMessage));
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextTransaction();
@@ -126,6 +131,11 @@ final class Leader {
         return clocks;
     }
 
+    boolean hasStalledPreparation() {
+        return generations.measurePreparationMillis() > preparationTimeoutMillis
+                && !environment.log().isQuotaExceeded();
+    }
+
     SampleCollector getSamples() {
         return samples;
     }
@@ -142,6 +152,15 @@ final class Leader {
         } else if (message instanceof NodeMessage.ProbeReply reply) {
             membership.onProbeReply(reply.worker());
             clocks.onReply(reply);
+        } else if (message instanceof NodeMessage.LinkProbe probe) {
+            membership.onLinkProbe(probe);
+        } else if (message instanceof NodeMessage.LeaseInquiry inquiry) {
+            if (environment.log().isRequestQuotaExceeded()
+                    && term.getElapsedMillis() - lastRenewalMillis < 2 * THROTTLED_RENEWAL_MILLIS) {
+                String token =
+                        Objects.requireNonNull(writer.getCatalog().leader()).formatToken();
+                environment.sendMessage(inquiry.replyAddress(), new NodeMessage.LeaseExtension(token));
+            }
         } else if (message instanceof NodeMessage.HoldReply reply) {
             updates.onHoldReply(reply);
         } else if (message instanceof NodeMessage.ReaderSample sample) {
@@ -182,14 +201,21 @@ final class Leader {
     }
 
     /**
-     * A leader that hears from no worker may itself be cut off from them. It lets its lease expire, and leads on unless
-     * a standby takes over.
+     * A leader that hears from no worker may itself be cut off from them, and one that cannot prepare a generation from a
+     * broker. It lets its lease expire, and leads on unless a standby takes over.
      */
     private void renewLease() {
         boolean lacksWorkers = membership.isEmpty()
                 && term.getElapsedMillis() > firstHeartbeatDeadlineMillis
                 && !writer.getCatalog().dataflows().isEmpty();
-        if (!lacksWorkers && !membership.hasLostAllWorkers()) {
+        boolean due = !environment.log().isRequestQuotaExceeded()
+                || term.getElapsedMillis() - lastRenewalMillis >= THROTTLED_RENEWAL_MILLIS;
+        if (due
+                && !lacksWorkers
+                && !membership.hasLostAllWorkers()
+                && !hasStalledPreparation()
+                && !writer.isRenewing()) {
+            lastRenewalMillis = term.getElapsedMillis();
             writer.renewLease();
         }
     }

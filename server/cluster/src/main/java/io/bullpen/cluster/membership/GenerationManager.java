@@ -102,6 +102,15 @@ public final class GenerationManager {
         getDataflow(dataflowId).removals.add(new Removal(condition, result));
     }
 
+    /** Returns the age of the oldest unfinished preparation, or 0. */
+    public long measurePreparationMillis() {
+        return dataflows.values().stream()
+                .filter(dataflow -> dataflow.preparedNumber > 0 && dataflow.preparation == null)
+                .mapToLong(dataflow -> term.getElapsedMillis() - dataflow.preparationStartMillis)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the cause for each dataflow that fails repeatedly, by its ID. */
     public Map<Integer, String> describeFailures() {
         Map<Integer, String> causes = new TreeMap<>();
@@ -133,6 +142,7 @@ public final class GenerationManager {
         private StandbyPolicy standbys = new StandbyPolicy(term, membership, preparer, sender);
         private List<NodeMessage.GenerationFailure> queryFailures = List.of();
         private int preparedNumber;
+        private long preparationStartMillis;
         private long preparedMillis;
         private GenerationPreparer.@Nullable Preparation preparation;
 
@@ -211,6 +221,7 @@ public final class GenerationManager {
                 standbys = new StandbyPolicy(term, membership, preparer, sender);
                 preparedNumber = generation.number();
                 preparation = null;
+                preparationStartMillis = term.getElapsedMillis();
                 term.whenDone(preparer.prepareGeneration(catalog, dataflow, queryFailures), result -> {
                     if (preparedNumber == generation.number()) {
                         preparation = result;

@@ -10,13 +10,15 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,18 @@ public final class Membership {
     private static final int FAILURE_MEMORY_MILLIS = 30_000;
     private static final long MAX_ABSENCE_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** Applies to the timeouts while several workers are late. That indicates an overload, which a restart would increase. */
+    private static final int CONGESTED_TIMEOUT_FACTOR = 4;
+
+    private static final int CONGESTION_MEMORY_MILLIS = 30_000;
+
     private final Scheduler clock;
     private final long startMillis;
     private final SortedMap<String, Member> members = new TreeMap<>();
     private long lastJoinMillis;
+    private @Nullable Member lastLateMember;
+    private long lastLateMillis;
+    private long congestionEndMillis = Long.MIN_VALUE;
 
     private static final class Member {
         NodeMessage.Heartbeat heartbeat;
@@ -64,11 +74,18 @@ public final class Membership {
         /** The other processes that use this worker's ID, and when each first sent a heartbeat. */
         final Map<NodeMessage.WorkerIdentity, Long> duplicates = new HashMap<>();
 
+        /** The workers to or from which a link has failed, and has not carried a probe since. They prolong the exclusion. */
+        final Set<Member> unlinkedPeers = new LinkedHashSet<>();
+
         int failureCount;
         long excludedUntilMillis = Long.MIN_VALUE;
 
         Member(NodeMessage.Heartbeat heartbeat) {
             this.heartbeat = heartbeat;
+        }
+
+        String getAddress() {
+            return heartbeat.worker().address();
         }
     }
 
@@ -100,9 +117,17 @@ public final class Membership {
         if (joined || silent) {
             member.probeMillis = null;
         }
+        if (!joined && !silent && nowMillis - member.heartbeatMillis > computeNormalTimeoutMillis() / 2) {
+            onLateReport(member);
+        }
         boolean advanced = heartbeat.catalogVersion() > member.heartbeat.catalogVersion();
         boolean current = heartbeat.catalogVersion() >= catalogVersion && heartbeat.connectedToLog();
         if (joined || advanced || current || heartbeat.throttled() || !leaderConnectedToLog) {
+            if (!joined
+                    && getState(member) != ClusterStatus.State.FAILED
+                    && nowMillis - member.catalogProgressMillis > computeNormalTimeoutMillis() / 2) {
+                onLateReport(member);
+            }
             member.catalogProgressMillis = nowMillis;
         }
         member.heartbeat = heartbeat;
@@ -118,6 +143,21 @@ public final class Membership {
         }
     }
 
+    /** Late reports that arrive together have a common cause, such as a broker's failover, which has just ended. */
+    private void onLateReport(Member member) {
+        if (lastLateMember != null
+                && !member.equals(lastLateMember)
+                && clock.getElapsedMillis() - lastLateMillis > computeNormalTimeoutMillis() / 2) {
+            congestionEndMillis = lastLateMillis + CONGESTION_MEMORY_MILLIS;
+        }
+        lastLateMember = member;
+        lastLateMillis = clock.getElapsedMillis();
+    }
+
+    private int getTimeoutFactor() {
+        return clock.getElapsedMillis() < congestionEndMillis ? CONGESTED_TIMEOUT_FACTOR : 1;
+    }
+
     /** Returns the message that ends {@code worker}, if the owner of its ID has outlived its start and is not about to exit. */
     public Optional<NodeMessage.DuplicateId> pollDuplicate(NodeMessage.WorkerIdentity worker) {
         return Optional.ofNullable(members.get(worker.id()))
@@ -131,13 +171,17 @@ public final class Membership {
                 });
     }
 
-    /** Passes the address of each worker that sends heartbeats to {@code sender}. A worker fails if it answers no probe. */
-    public void probeWorkers(Consumer<String> sender) {
+    /** Probes each worker that sends heartbeats, and its failed links. A worker fails if it answers no probe. */
+    public void probeWorkers(BiConsumer<String, NodeMessage> sender) {
         long nowMillis = clock.getElapsedMillis();
         for (Member member : members.values()) {
+            member.unlinkedPeers.removeIf(peer -> getState(peer) == ClusterStatus.State.FAILED);
             if (nowMillis <= member.deadlineMillis) {
                 member.probeMillis = Objects.requireNonNullElse(member.probeMillis, nowMillis);
-                sender.accept(member.heartbeat.worker().address());
+                sender.accept(member.getAddress(), new NodeMessage.Probe());
+                member.unlinkedPeers.forEach(peer -> sender.accept(
+                        member.getAddress(),
+                        new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));
             }
         }
     }
@@ -147,6 +191,13 @@ public final class Membership {
         if (member != null && member.heartbeat.worker().equals(worker)) {
             member.probeMillis = null;
         }
+    }
+
+    public void onLinkProbe(NodeMessage.LinkProbe probe) {
+        members.values().stream()
+                .filter(member -> member.getAddress().equals(probe.address()))
+                .forEach(member ->
+                        member.unlinkedPeers.removeIf(peer -> peer.getAddress().equals(probe.peerAddress())));
     }
 
     public void onLinkFailure(String address) {
@@ -234,8 +285,10 @@ public final class Membership {
         return member == null
                 || isLost(slot)
                 || member.unreachable
-                || member.disconnected
-                || clock.getElapsedMillis() - member.heartbeatMillis > computeSilenceMillis(assignedWorkerCount);
+                || (getTimeoutFactor() == 1
+                        && (member.disconnected
+                                || clock.getElapsedMillis() - member.heartbeatMillis
+                                        > computeSilenceMillis(assignedWorkerCount)));
     }
 
     /** Returns the failures that workers report for a generation, by worker ID. */
@@ -269,9 +322,20 @@ public final class Membership {
         countFailure(workerId, 1);
     }
 
-    /** Excludes the worker at once, because a generation on the same workers would wait for the same link to time out. */
-    void countLinkFailure(String workerId) {
+    /**
+     * Excludes the worker at once and until its links in {@code failures} work, because a generation on the same workers
+     * would wait for the same link to time out.
+     */
+    void countLinkFailure(String workerId, SortedMap<String, NodeMessage.GenerationFailure> failures) {
         countFailure(workerId, 2);
+        Member member = Objects.requireNonNull(members.get(workerId));
+        failures.forEach((reporter, failure) -> {
+            if (reporter.equals(workerId)) {
+                streamUnreachable(failure).forEach(member.unlinkedPeers::add);
+            } else if (failure.unreachableAddresses().contains(member.getAddress())) {
+                member.unlinkedPeers.add(Objects.requireNonNull(members.get(reporter)));
+            }
+        });
     }
 
     private void countFailure(String workerId, int minFailureCount) {
@@ -297,7 +361,10 @@ public final class Membership {
                             .min(Comparator.comparingLong(member -> member.excludedUntilMillis))
                             .stream()
                             .toList();
-            usable.forEach(member -> member.excludedUntilMillis = clock.getElapsedMillis());
+            for (Member member : usable) {
+                member.excludedUntilMillis = clock.getElapsedMillis();
+                member.unlinkedPeers.clear();
+            }
         }
         return usable.stream()
                 .map(member -> member.heartbeat.worker())
@@ -341,17 +408,23 @@ public final class Membership {
         long catalogTimeoutMillis =
                 Math.max(CATALOG_TIMEOUT_MILLIS, members.size() * CATALOG_TIMEOUT_MILLIS_PER_WORKER);
         if (nowMillis > member.deadlineMillis
-                || nowMillis > member.catalogProgressMillis + catalogTimeoutMillis
+                || nowMillis > member.catalogProgressMillis + getTimeoutFactor() * catalogTimeoutMillis
                 || (member.probeMillis != null && nowMillis > member.probeMillis + 3 * computeTimeoutMillis())) {
             return ClusterStatus.State.FAILED;
         }
         if (member.heartbeat.draining()) {
             return ClusterStatus.State.DRAINING;
         }
-        return nowMillis < member.excludedUntilMillis ? ClusterStatus.State.EXCLUDED : ClusterStatus.State.ACTIVE;
+        return nowMillis < member.excludedUntilMillis || !member.unlinkedPeers.isEmpty()
+                ? ClusterStatus.State.EXCLUDED
+                : ClusterStatus.State.ACTIVE;
     }
 
     private long computeTimeoutMillis() {
+        return getTimeoutFactor() * computeNormalTimeoutMillis();
+    }
+
+    private long computeNormalTimeoutMillis() {
         return Math.max(FAILURE_TIMEOUT_MILLIS, members.size() * FAILURE_TIMEOUT_MILLIS_PER_WORKER);
     }
 

@@ -116,7 +116,7 @@ final class RestartPolicy {
         backoff.onFailure(failures.getOrDefault(workerId, failures.firstEntry().getValue())
                 .message());
         if (membership.hasBrokenLink(failures)) {
-            membership.countLinkFailure(workerId);
+            membership.countLinkFailure(workerId, failures);
         } else if (backoff.getFailureCount() <= MAX_ATTRIBUTED_FAILURES) {
             membership.countFailure(workerId);
         }

@@ -73,11 +73,25 @@ public sealed interface NodeMessage {
     /** Answers a {@link Probe}, with the time of the worker's clock. */
     record ProbeReply(WorkerIdentity worker, long epochMillis) implements NodeMessage {}
 
+    /**
+     * Tests the links between two workers. It travels from the leader to {@code address}, to {@code peerAddress}, and back
+     * the same way.
+     *
+     * @param returning true once it has reached the peer
+     */
+    record LinkProbe(String address, String peerAddress, boolean returning) implements NodeMessage {}
+
     /** Ends {@code worker}, because the running process at {@code ownerAddress} has its ID. */
     record DuplicateId(WorkerIdentity worker, String ownerAddress) implements NodeMessage {}
 
     /** Opens a link, so that the transport reports the receiver's exit. It has no reply. */
     record Ping() implements NodeMessage {}
+
+    /** Asks the leader for a {@link LeaseExtension}, and opens a link like a {@link Ping}. */
+    record LeaseInquiry(String replyAddress) implements NodeMessage {}
+
+    /** Tells a standby coordinator that the leader can write, and omits renewals only to save a request quota. */
+    record LeaseExtension(String leaderToken) implements NodeMessage {}
 
     /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
     record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}

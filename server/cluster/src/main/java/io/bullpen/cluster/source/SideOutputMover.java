@@ -70,8 +70,8 @@ public final class SideOutputMover {
             if (isFinishedPass(dataflow, table)) {
                 return finishPass(dataflow, table);
             }
-            // Under a request quota, the readers of a pass would only put the owner further behind.
-            if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isRequestQuotaExceeded())) {
+            // Under a quota, the readers of a pass would only put the owner further behind.
+            if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isQuotaExceeded())) {
                 return releaseOffsets(dataflow.id(), table);
             }
         }

@@ -211,6 +211,7 @@ public final class SourceArchiver {
                             < getMonitor(stream).getMarginMillis() / LIMITED_WAITS_PER_MARGIN;
             if (!assignment.copiesEarly()
                     || partitions.isEmpty()
+                    || (limited && log.isQuotaExceeded())
                     || archive.findWriter()
                             .filter(writer -> limited && writer.getByteCount() >= MAX_EARLY_BYTES)
                             .isPresent()) {

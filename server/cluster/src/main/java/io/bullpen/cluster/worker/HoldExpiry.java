@@ -68,7 +68,10 @@ final class HoldExpiry {
                     LOGGER.info("Cannot end the hold at catalog version {} yet: {}", version, failure.getMessage());
                     return UNKNOWN_OFFSET;
                 });
-        scope.whenDone(leaseOffset, offset -> scope.schedule(LEASE_TIMEOUT_MILLIS, () -> pollLease(version, offset)));
+        scope.whenDone(
+                leaseOffset,
+                offset ->
+                        scope.schedule(log.getPollDelayMillis(LEASE_TIMEOUT_MILLIS), () -> pollLease(version, offset)));
     }
 
     private CompletableFuture<Void> endHold(long version) {

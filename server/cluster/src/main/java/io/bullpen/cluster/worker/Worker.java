@@ -214,11 +214,25 @@ public final class Worker implements AutoCloseable {
                     .findLeader()
                     .ifPresent(leader -> environment.sendToLeader(
                             leader, new NodeMessage.ProbeReply(identity, scope.getEpochMillis())));
+        } else if (message instanceof NodeMessage.LinkProbe probe) {
+            forwardProbe(probe);
         } else if (message instanceof NodeMessage.DuplicateId duplicate
                 && duplicate.worker().equals(identity)) {
             scope.execute(() -> scope.fail(
                     new IllegalStateException("the running worker at %s has the ID %s; start this one with another --id"
                             .formatted(duplicate.ownerAddress(), identity.id()))));
+        }
+    }
+
+    private void forwardProbe(NodeMessage.LinkProbe probe) {
+        if (probe.returning()) {
+            leaderVerifier.findLeader().ifPresent(leader -> environment.sendToLeader(leader, probe));
+        } else if (probe.address().equals(identity.address())) {
+            environment.sendMessage(probe.peerAddress(), probe);
+        } else {
+            environment.sendMessage(
+                    probe.address(),
+                    new NodeMessage.LinkProbe(probe.address(), probe.peerAddress(), /* returning= */ true));
         }
     }
 

@@ -3,6 +3,8 @@ package io.bullpen.cluster.adaptation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LatencyEstimateTest {
     private final LatencyEstimate estimate = new LatencyEstimate(0);
@@ -19,6 +21,18 @@ class LatencyEstimateTest {
 
         estimate.recordOutage(nowMillis + 100);
         assertThat(estimate.isSettled()).isFalse();
+    }
+
+    @Test
+    void isUnsettledForTwoSecondsAfterACut() {
+        addSamples(5000, 0, 400);
+
+        estimate.recordCut();
+        addSamples(1900, 0, 400);
+        assertThat(estimate.isSettled()).isFalse();
+
+        addSamples(100, 0, 400);
+        assertThat(estimate.isSettled()).isTrue();
     }
 
     @Test
@@ -51,6 +65,21 @@ class LatencyEstimateTest {
 
         addSamples(100, 0, 1500);
         assertThat(estimate.isRecovering()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 3000", "1500, 10000"})
+    void warmsUpFromItsFirstRecordsUntilItSettles(int commitDelayMillis, int expectedMillis) {
+        var empty = new LatencyEstimate.Progress(0, 0);
+        estimate.addSample(0, empty, empty);
+        nowMillis = 60_000;
+        estimate.addSample(nowMillis, empty, empty);
+
+        addSamples(expectedMillis - 100, 0, commitDelayMillis);
+        assertThat(estimate.isWarmingUp()).isTrue();
+
+        addSamples(100, 0, commitDelayMillis);
+        assertThat(estimate.isWarmingUp()).isFalse();
     }
 
     /** Event time advances by only a nanosecond per millisecond, which must have no effect. */

@@ -34,6 +34,23 @@ class MembershipTest extends MembershipFixture {
         assertThat(listUsableWorkers()).containsExactly("b", "c");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lengthensItsTimeoutOnlyWhileSeveralWorkersAreLate(boolean severalLate) {
+        runHeartbeats(1000);
+        withholdHeartbeats(List.of("a", "b"), 1500);
+        runHeartbeats(1000);
+        withholdHeartbeats(List.of(severalLate ? "c" : "b"), 1500);
+        runHeartbeats(1000);
+
+        withholdHeartbeats(List.of("a"), 5000);
+        assertThat(membership.isLost(SLOT_OF_A)).isEqualTo(!severalLate);
+
+        runHeartbeats(30_000);
+        withholdHeartbeats(List.of("a"), 2200);
+        assertThat(membership.isLost(SLOT_OF_A)).isTrue();
+    }
+
     @Test
     void listsAFailedWorkerButNotOneThatWasStopped() {
         runHeartbeats(1000);
@@ -99,7 +116,7 @@ class MembershipTest extends MembershipFixture {
     void usesOneExcludedWorkerIfThereIsNoOther() {
         runHeartbeats(1000);
         for (String id : List.of("b", "a", "c")) {
-            membership.countLinkFailure(id);
+            membership.countLinkFailure(id, membership.findFailures(1, 1));
             runHeartbeats(100);
         }
 
@@ -115,6 +132,12 @@ class MembershipTest extends MembershipFixture {
         assertThat(membership.findMostInvolved(membership.findFailures(1, 1))).isEqualTo("c");
         assertThat(membership.hasBrokenLink(membership.findFailures(1, 1))).isTrue();
         assertThat(membership.findFailures(1, 2)).isEmpty();
+    }
+
+    private void withholdHeartbeats(List<String> workerIds, int durationMillis) {
+        workerIds.forEach(failuresByWorker::remove);
+        runHeartbeats(durationMillis);
+        workerIds.forEach(id -> failuresByWorker.put(id, List.of()));
     }
 
     private long measureExclusionMillis() {

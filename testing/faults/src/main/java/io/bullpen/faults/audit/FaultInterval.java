@@ -5,4 +5,5 @@ package io.bullpen.faults.audit;
  *
  * @param generationCount the generations that the main dataflow started in that time
  */
-public record FaultInterval(String kind, long startMillis, long repairMillis, long endMillis, int generationCount) {}
+public record FaultInterval(
+        String kind, long startMillis, long repairMillis, long endMillis, int generationCount, boolean overload) {}

@@ -31,6 +31,8 @@ import org.HdrHistogram.Histogram;
 public final class PromiseAudit {
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final long MAX_OVERLOAD_STALL_MILLIS = 10_000;
+
     private final RunHistory run;
     private final SourceSummary source;
     private final ResultTimeline results;
@@ -68,6 +70,7 @@ public final class PromiseAudit {
                 checkSideOutputs(),
                 checkLatency(ignoreLatency),
                 checkSuspensions(),
+                checkOverload(),
                 checkStatements());
     }
 
@@ -206,6 +209,20 @@ public final class PromiseAudit {
                 run.catalogHistory().catalog().queries().values().stream()
                         .filter(entry -> entry.suspension() != null)
                         .map(entry -> entry.query().name() + ": " + entry.suspension())
+                        .toList());
+    }
+
+    private Finding checkOverload() {
+        StallReport stalls = new StallReport(run, results);
+        return new Finding(
+                "5 overload",
+                "no restart, and a commit every %d ms".formatted(MAX_OVERLOAD_STALL_MILLIS),
+                run.intervals().stream()
+                        .filter(FaultInterval::overload)
+                        .filter(fault -> fault.generationCount() > 0
+                                || stalls.measureOutputStall(fault) > MAX_OVERLOAD_STALL_MILLIS)
+                        .map(fault -> "%s caused %d generations and a stall of %d ms"
+                                .formatted(fault.kind(), fault.generationCount(), stalls.measureOutputStall(fault)))
                         .toList());
     }
 

@@ -33,6 +33,11 @@ final class SourceSummary {
     private long acceptedCount;
     private long acknowledgedCount;
 
+    /** The table watermark at the end of the feed. A later row of the same millisecond waits for the closing advance. */
+    private long lastWatermarkNanos = Long.MAX_VALUE;
+
+    private long partitionWatermarkNanos;
+
     SourceSummary(RunHistory run, StreamEntry stream) {
         acknowledgements = run.acknowledgements();
         advanceMillis =
@@ -76,13 +81,16 @@ final class SourceSummary {
     /** Returns a lower bound of the time at which the table watermark reached {@code watermarkNanos}. */
     long findFinalityMillis(long watermarkNanos) {
         int index = findIndex(watermarkNanos);
-        return index == finalityMillis.length ? endMillis : finalityMillis[Math.max(index, 0)];
+        return index == finalityMillis.length || watermarkNanos > lastWatermarkNanos
+                ? endMillis
+                : finalityMillis[Math.max(index, 0)];
     }
 
     private void readPartition(int partition, PartitionHistory history, PartitionClassifier classifier) {
         AtomicInteger nextIndex = new AtomicInteger();
         classifier.applyAdvances(0);
         nextIndex.set(findIndex(classifier.getWatermarkNanos()) + 1);
+        partitionWatermarkNanos = classifier.getWatermarkNanos();
         Queue<SourcePoint> advances = advanceMillis.keySet().stream()
                 .filter(advance -> advance.partition() == partition)
                 .collect(Collectors.toCollection(ArrayDeque::new));
@@ -101,6 +109,7 @@ final class SourceSummary {
         });
         applyAdvances(advances, Long.MAX_VALUE, nextIndex);
         raiseFinality(nextIndex, Long.MAX_VALUE, endMillis);
+        lastWatermarkNanos = Math.min(lastWatermarkNanos, partitionWatermarkNanos);
     }
 
     private void applyAdvances(Queue<SourcePoint> advances, long offset, AtomicInteger nextIndex) {
@@ -113,6 +122,9 @@ final class SourceSummary {
 
     /** Records that one partition, whose watermark was below {@code nextIndex}, reached {@code watermarkNanos}. */
     private void raiseFinality(AtomicInteger nextIndex, long watermarkNanos, long timeMillis) {
+        if (timeMillis < endMillis) {
+            partitionWatermarkNanos = Math.max(partitionWatermarkNanos, watermarkNanos);
+        }
         int endIndex = Math.min(findIndex(watermarkNanos) + 1, finalityMillis.length);
         for (int index = nextIndex.getAndAccumulate(endIndex, Math::max); index < endIndex; index++) {
             finalityMillis[index] = Math.max(finalityMillis[index], timeMillis);

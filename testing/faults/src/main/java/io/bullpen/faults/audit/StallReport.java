@@ -47,12 +47,15 @@ final class StallReport {
         return table.toString();
     }
 
+    long measureOutputStall(FaultInterval fault) {
+        return findLongestGap(outputArrivals, fault.startMillis(), fault.repairMillis());
+    }
+
     private String formatRow(String kind, List<FaultInterval> intervals) {
         return ROW_FORMAT.formatted(
                 kind,
                 intervals.size(),
-                formatSeconds(
-                        intervals, fault -> findLongestGap(outputArrivals, fault.startMillis(), fault.repairMillis())),
+                formatSeconds(intervals, this::measureOutputStall),
                 formatSeconds(
                         intervals, fault -> results.measureCatchUpMillis(fault.startMillis(), fault.repairMillis())),
                 formatSeconds(

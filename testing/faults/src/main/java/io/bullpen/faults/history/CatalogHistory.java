@@ -35,21 +35,13 @@ public record CatalogHistory(
         Set<String> referenceValues,
         Map<String, Map<SourcePoint, Long>> advanceMillis,
         Set<PlanEntry.Version> planVersions) {
-    public static CatalogHistory readHistory(LogService log) {
-        if (log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
-                        .join()
-                        .getFirst()
-                        .start()
-                > 0) {
-            throw new IllegalStateException(
-                    "a snapshot has replaced the catalog's history; keep a run shorter than an hour");
-        }
+    public static CatalogHistory readHistory(LogService log, Namespace namespace) {
         SortedMap<Integer, QueryEntry> queries = new TreeMap<>();
         Set<ReferenceEntry.Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
-        Map<Long, Long> millisByVersion = readWriteTimes(log);
+        Map<Long, Long> millisByVersion = readWriteTimes(log, namespace);
         Map<String, Map<SourcePoint, Long>> advanceMillis = new HashMap<>();
         Set<PlanEntry.Version> planVersions = new HashSet<>();
-        Catalog latest = CatalogLog.replayCatalog(log, Namespace.DEFAULT, version -> {
+        Catalog latest = CatalogLog.replayCatalog(log, namespace, version -> {
                     endWithdrawnQueries(queries, version);
                     queries.putAll(version.queries());
                     version.references().values().forEach(table -> changes.addAll(table.changes()));
@@ -72,9 +64,9 @@ public record CatalogHistory(
         return new CatalogHistory(latest.apply(List.copyOf(queries.values())), values, advanceMillis, planVersions);
     }
 
-    private static Map<Long, Long> readWriteTimes(LogService log) {
+    private static Map<Long, Long> readWriteTimes(LogService log, Namespace namespace) {
         Map<Long, Long> millisByVersion = new HashMap<>();
-        PartitionScanner.scanAll(log, Runnable::run, Namespace.DEFAULT.getCatalogPartition(), record -> {
+        PartitionScanner.scanAll(log, Runnable::run, namespace.getCatalogPartition(), record -> {
                     long version = Long.parseLong(
                             Objects.requireNonNull(record.getKey()).decodeUtf8());
                     millisByVersion.putIfAbsent(version, record.getTimestampMillis());

@@ -47,7 +47,7 @@ final class ClusterObserver implements AutoCloseable {
     private static final String OUTPUT_TOPICS = "bullpen\\.(errors|(results|late|rejected)\\..*)";
 
     private final TestCluster cluster;
-    private final int replicaCount;
+    private final FaultTestOptions options;
     private final Set<String> sourceTopics;
     private final LogHistory history;
     private final Admin admin;
@@ -65,9 +65,9 @@ final class ClusterObserver implements AutoCloseable {
         Optional<T> run() throws SQLException, ExecutionException, InterruptedException;
     }
 
-    ClusterObserver(TestCluster cluster, int replicaCount, Set<String> sourceTopics, LogHistory history) {
+    ClusterObserver(TestCluster cluster, FaultTestOptions options, Set<String> sourceTopics, LogHistory history) {
         this.cluster = cluster;
-        this.replicaCount = replicaCount;
+        this.options = options;
         this.sourceTopics = sourceTopics;
         this.history = history;
         KafkaClients clients = new KafkaClients(cluster.getBootstrapServers());
@@ -164,11 +164,14 @@ final class ClusterObserver implements AutoCloseable {
             mainDataflowId = generationsByDataflow.keySet().stream().reduce(mainDataflowId, Math::min);
             return Optional.ofNullable(generationsByDataflow.get(mainDataflowId))
                     .filter(generations -> Set.copyOf(generations.values()).size() == 1)
-                    .filter(_ -> copyCounts.getOrDefault(mainDataflowId, 0) >= replicaCount)
+                    .filter(_ -> copyCounts.getOrDefault(mainDataflowId, 0) >= options.replicaCount)
                     .filter(generations -> cluster.listWorkers().stream()
                             .map(TestNode::getId)
-                            .allMatch(id -> (replicaCount > 1 || generations.containsKey(id) ? "active" : "excluded")
-                                    .equals(states.get(id))))
+                            .allMatch(
+                                    id -> (options.automatic || options.replicaCount > 1 || generations.containsKey(id)
+                                                    ? "active"
+                                                    : "excluded")
+                                            .equals(states.get(id))))
                     .map(generations ->
                             new Assignment(Collections.max(generations.values()), generations.keySet(), standbyIds));
         });

@@ -2,6 +2,7 @@ package io.bullpen.faults.process;
 
 import io.bullpen.faults.history.RecordedFeed;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,11 @@ record FaultInjector(
         RandomGenerator random,
         Consumer<String> log) {
     static final int FLAP_COUNT = 10;
+
+    /** The workers' links carry this share of what the feed needs. */
+    private static final double SATURATED_SHARE = 0.5;
+
+    private static final Duration SATURATION_DURATION = Duration.ofMinutes(2);
 
     @FunctionalInterface
     private interface NodeFault {
@@ -107,6 +113,14 @@ record FaultInjector(
                 // The recovery must read its positions from the successor of a deposed partition leader.
                 Thread.sleep(random.nextInt(4000, 10_000));
                 yield reconnect.andThen(worker.kill());
+            }
+            case CUT_LEADER_FROM_BROKER_THEN_KILL_WORKER ->
+                cutLinks(leader, List.of(broker)).andThen(worker.kill());
+            case SATURATE_NETWORK -> {
+                Repair repair = sandbox.limitBandwidth(
+                        workers.stream().map(TestNode::getHost).toList(), SATURATED_SHARE);
+                Thread.sleep(SATURATION_DURATION);
+                yield repair;
             }
             case ONE_WAY_WORKER_TO_WORKER -> dropPackets(worker, peer);
             case ONE_WAY_WORKER_TO_COORDINATORS ->

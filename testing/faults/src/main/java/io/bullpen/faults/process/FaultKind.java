@@ -44,6 +44,8 @@ enum FaultKind {
     CUT_LEADER_FROM_WORKERS,
     CUT_BROKER_FROM_BROKERS,
     CUT_BROKER_THEN_KILL_WORKER,
+    CUT_LEADER_FROM_BROKER_THEN_KILL_WORKER,
+    SATURATE_NETWORK,
     ONE_WAY_WORKER_TO_WORKER,
     ONE_WAY_WORKER_TO_COORDINATORS;
 
@@ -51,9 +53,9 @@ enum FaultKind {
         return EnumSet.range(FILL_BROKER_DISK, ONE_WAY_WORKER_TO_COORDINATORS).contains(this);
     }
 
-    /** Returns true if output must resume before the fault is repaired. */
+    /** Returns true if output must reach the time of the check before the fault is repaired. */
     boolean allowsOutput() {
-        return this != KILL_CLUSTER;
+        return this != KILL_CLUSTER && this != SATURATE_NETWORK;
     }
 
     /** Returns true if output must be current again before the fault is repaired. */

@@ -32,7 +32,8 @@ final class FaultSchedule {
     /** Returns the intervals, of which the first is the start of the feed at {@code startMillis}. */
     List<FaultInterval> runFaults(long startMillis) throws IOException, InterruptedException {
         awaitRecovery();
-        intervals.add(new FaultInterval("(start)", startMillis, startMillis, System.currentTimeMillis(), 1));
+        intervals.add(new FaultInterval(
+                "(start)", startMillis, startMillis, System.currentTimeMillis(), 1, /* overload= */ false));
         long deadlineMillis = System.currentTimeMillis() + options.duration.toMillis();
         Iterator<FaultKind> kinds = drawKinds();
         while (options.faultCount > 0
@@ -88,7 +89,12 @@ final class FaultSchedule {
             throw new AssertionError("%s caused a restart loop of %d generations".formatted(kind, generationCount));
         }
         intervals.add(new FaultInterval(
-                kind.toString(), startMillis, repairMillis, System.currentTimeMillis(), generationCount));
+                kind.toString(),
+                startMillis,
+                repairMillis,
+                System.currentTimeMillis(),
+                generationCount,
+                kind == FaultKind.SATURATE_NETWORK));
     }
 
     private ClusterObserver.Assignment awaitRecovery() throws IOException, InterruptedException {

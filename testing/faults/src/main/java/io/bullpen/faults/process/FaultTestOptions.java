@@ -52,6 +52,15 @@ final class FaultTestOptions {
             description = "Copies of the dataflow, each on an equal share of the workers.")
     int replicaCount = 1;
 
+    @Option(
+            names = "--automatic",
+            description =
+                    "Use the default 'parallelism' and 'replicas'. --replicas is then the expected number of copies.")
+    boolean automatic;
+
+    @Option(names = "--interval-join", description = "Add an interval join with a view.")
+    boolean intervalJoin;
+
     @Option(names = "--threads", paramLabel = "N", description = "Task threads per worker.")
     int threadCount = 1;
 

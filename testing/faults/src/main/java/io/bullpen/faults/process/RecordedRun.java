@@ -11,6 +11,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.faults.audit.FaultInterval;
 import io.bullpen.faults.audit.RunHistory;
 import io.bullpen.faults.history.CatalogHistory;
+import io.bullpen.faults.history.CatalogMirror;
 import io.bullpen.faults.history.KafkaClients;
 import io.bullpen.faults.history.LogHistory;
 import io.bullpen.faults.history.RecordedFeed;
@@ -90,7 +91,13 @@ final class RecordedRun {
         LogHistory history = new LogHistory(Files.createDirectories(historyDirectory));
         try (LogService log = new KafkaLogService(cluster.getBootstrapServers(), Map.of());
                 ClusterObserver observer = new ClusterObserver(
-                        cluster, options.replicaCount, Set.of(destination.topic(), SECOND_STREAM.topic()), history)) {
+                        cluster,
+                        options,
+                        Set.of(
+                                destination.topic(),
+                                SECOND_STREAM.topic(),
+                                Namespace.DEFAULT.getCatalogPartition().topic()),
+                        history)) {
             Generator.createTopic(log, destination, Map.of());
             Generator.createTopic(log, SECOND_STREAM, Map.of());
             observer.awaitCondition("a leader", cluster::hasLeader);
@@ -123,7 +130,9 @@ final class RecordedRun {
                     clients.stream()
                             .flatMap(client -> client.listAcknowledged().stream())
                             .toList(),
-                    CatalogHistory.readHistory(log),
+                    CatalogHistory.readHistory(
+                            log,
+                            CatalogMirror.writeMirror(history, log, new KafkaClients(cluster.getBootstrapServers()))),
                     queries,
                     intervals,
                     startMillis,
@@ -132,6 +141,9 @@ final class RecordedRun {
     }
 
     private static Map<String, String> buildStreamOptions(FaultTestOptions options) {
+        if (options.automatic) {
+            return Map.of("idle-timeout", "3s");
+        }
         int parallelism = options.replicaCount == 1
                 ? MAX_PARALLELISM
                 : options.workerCount / options.replicaCount * options.threadCount;
@@ -171,6 +183,15 @@ final class RecordedRun {
                     SELECT symbol, window_end, SUM(quantity) AS volume, LAST_VALUE(price) AS last_price
                     FROM TABLE(TUMBLE(TABLE combined, DESCRIPTOR(trade_time), INTERVAL '1' SECOND))
                     GROUP BY symbol, window_start, window_end"""));
+            if (options.intervalJoin) {
+                client.executeStatements(List.of(
+                        "CREATE VIEW odd_lots AS SELECT symbol, trade_time, price FROM venue_trades WHERE quantity < 100",
+                        """
+                        CREATE QUERY nearby_odd_lots AS
+                        SELECT t.trade_time, t.price - v.price AS difference FROM trades t LEFT JOIN odd_lots v
+                        ON t.symbol = v.symbol
+                        AND v.trade_time BETWEEN t.trade_time - INTERVAL '0.02' SECOND AND t.trade_time + INTERVAL '0.02' SECOND"""));
+            }
             Set<String> names = new TreeSet<>();
             client.visitRows("SHOW QUERIES", row -> names.add(row.getString("name")));
             return names;

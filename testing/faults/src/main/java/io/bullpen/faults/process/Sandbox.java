@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,12 +22,17 @@ final class Sandbox {
     private static final String DISK_SIZE = "50%";
     private static final long FILLER_BYTES = 64 << 20;
 
+    private static final Path DEVICE_COUNTERS = Path.of("/proc/net/dev");
+    private static final int RECEIVED_BYTES_COLUMN = 1;
+    private static final int SENT_BYTES_COLUMN = 9;
+    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(10);
+
     private final boolean isolated;
     private final Set<Integer> ports = new HashSet<>();
     private int hostCount;
 
     /** A command that starts with {@code commandPrefix} runs on the host. */
-    record Host(String address, List<String> commandPrefix) {}
+    record Host(String name, String address, List<String> commandPrefix) {}
 
     Sandbox(boolean isolated) throws IOException, InterruptedException {
         this.isolated = isolated;
@@ -47,7 +53,7 @@ final class Sandbox {
 
     Host createHost() throws IOException, InterruptedException {
         if (!isolated) {
-            return new Host("127.0.0.1", List.of());
+            return new Host("localhost", "127.0.0.1", List.of());
         }
         String name = "host" + hostCount;
         String subnet = "10.213." + hostCount++;
@@ -62,7 +68,7 @@ final class Sandbox {
                 "route add default via " + subnet + ".1")) {
             runCommand("ip -netns " + name + " " + step);
         }
-        return new Host(subnet + ".2", List.of("nsenter", "--net=/run/netns/" + name));
+        return new Host(name, subnet + ".2", List.of("nsenter", "--net=/run/netns/" + name));
     }
 
     /** Returns a free port below the ephemeral range, so that no client socket takes it while its node is down. */
@@ -79,6 +85,35 @@ final class Sandbox {
         String rule = "from %s to %s blackhole".formatted(source.address(), target.address());
         runCommand("ip rule add " + rule);
         return () -> runCommand("ip rule delete " + rule);
+    }
+
+    /** Limits each direction of each host's link to {@code share} of its current traffic. Excess packets queue, and are then dropped. */
+    Repair limitBandwidth(List<Host> hosts, double share) throws IOException, InterruptedException {
+        List<String> before = Files.readAllLines(DEVICE_COUNTERS);
+        Thread.sleep(MEASUREMENT_DURATION);
+        List<String> after = Files.readAllLines(DEVICE_COUNTERS);
+        Repair repair = Repair.NONE;
+        for (Host host : hosts) {
+            for (int column : List.of(RECEIVED_BYTES_COLUMN, SENT_BYTES_COLUMN)) {
+                long byteCount = parseCounter(after, host, column) - parseCounter(before, host, column);
+                String control = column == SENT_BYTES_COLUMN ? "tc" : "tc -netns " + host.name();
+                String device = column == SENT_BYTES_COLUMN ? host.name() : "eth0";
+                runCommand("%s qdisc add dev %s root tbf rate %dbps burst 128kb latency 200ms"
+                        .formatted(control, device, (long)
+                                (share * (double) byteCount / (double) MEASUREMENT_DURATION.toSeconds())));
+                repair = repair.andThen(() -> runCommand("%s qdisc delete dev %s root".formatted(control, device)));
+            }
+        }
+        return repair;
+    }
+
+    private static long parseCounter(List<String> lines, Host host, int column) {
+        String line = lines.stream()
+                .map(String::strip)
+                .filter(each -> each.startsWith(host.name() + ":"))
+                .findFirst()
+                .orElseThrow();
+        return Long.parseLong(line.split("[: ]+", -1)[column]);
     }
 
     void mountDisk(Path directory) throws IOException, InterruptedException {

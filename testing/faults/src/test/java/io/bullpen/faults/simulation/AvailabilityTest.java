@@ -3,16 +3,17 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.simulation.Simulator;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,17 @@ class AvailabilityTest {
         assertThat(countRowsDuring(5000)).isPositive();
         assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
                 .allMatch(worker -> worker.state() == ClusterStatus.State.ACTIVE);
+    }
+
+    @Test
+    void replacesLeaderThatCannotReachTheBrokerOfAWriter() {
+        cluster.getProcess(COORDINATORS.getFirst()).delayRequests("bullpen.output.", FEED_MILLIS);
+        listAssignedWorkers().stream()
+                .limit(1)
+                .forEach(name -> cluster.getProcess(name).kill());
+        simulator.runFor(25_000);
+
+        assertThat(countRowsDuring(5000)).isPositive();
     }
 
     @Test
@@ -150,7 +162,6 @@ class AvailabilityTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K25", message = "restarts after the first minute")
     void stopsRetryingALinkThatStaysBroken() {
         simulator.awaitResult(
                 cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '3', 'replicas' = '1')"));
@@ -164,6 +175,20 @@ class AvailabilityTest {
         assertThat(getGeneration() - generation)
                 .as("restarts after the first minute")
                 .isZero();
+    }
+
+    @Test
+    void usesBothWorkersOnceTheirLinkIsRepaired() {
+        simulator.awaitResult(
+                cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '3', 'replicas' = '1')"));
+        simulator.runFor(10_000);
+        cluster.getNetwork().cutLink(WORKERS.getFirst(), WORKERS.getLast(), 100_000);
+        simulator.runFor(95_000);
+        assertThat(listAssignedWorkers()).hasSize(WORKERS.size() - 1);
+
+        simulator.runFor(25_000);
+
+        assertThat(listAssignedWorkers()).hasSameElementsAs(WORKERS);
     }
 
     @Test
@@ -203,15 +228,21 @@ class AvailabilityTest {
         assertThat(getGeneration() - firstGeneration).isLessThanOrEqualTo(16);
     }
 
+    private Set<String> listAssignedWorkers() {
+        return getDataflow().generation().listWorkerIds();
+    }
+
     private int getGeneration() {
+        return getDataflow().proposeGeneration().number();
+    }
+
+    private DataflowEntry getDataflow() {
         return cluster.findLeader()
                 .orElseThrow()
                 .getCatalog()
                 .dataflows()
                 .sequencedValues()
-                .getFirst()
-                .proposeGeneration()
-                .number();
+                .getFirst();
     }
 
     private int countRowsDuring(int durationMillis) {

@@ -3,7 +3,10 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.simulation.SimulatedProcess;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,50 @@ class BrokerLimitTest extends ClusterFixture {
         assertThat(getCatalog().leader().nodeId()).isEqualTo("coordinator");
         assertThat(getGenerationNumber()).isEqualTo(generation);
         simulator.runFor(80_000);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsLeadingWithFewRenewalsUnderARequestQuota() {
+        startCluster("1 h");
+        cluster.startCoordinator("standby");
+        runFeed(5000);
+        long leaseOffset = log.listOffsets("bullpen.lease").getFirst().end();
+
+        cluster.getProcess("coordinator").setRequestQuotaExceeded(true);
+        runFeed(60_000);
+
+        assertThat(log.listOffsets("bullpen.lease").getFirst().end() - leaseOffset)
+                .isBetween(8L, 13L);
+        assertThat(getCatalog().leader().nodeId()).isEqualTo("coordinator");
+        cluster.getProcess("coordinator").pause(60_000);
+        runFeed(8000);
+        assertThat(simulator
+                        .awaitResult(
+                                CatalogLog.readCatalog(log.connect(new SimulatedProcess(simulator)), Namespace.DEFAULT))
+                        .leader()
+                        .nodeId())
+                .isEqualTo("standby");
+    }
+
+    @Test
+    void addsNoReaderOfTheSourceUnderAQuota() {
+        startCluster("off");
+        runFeed(2000);
+
+        log.throttleClients(1, 60_000);
+        for (int index = 0; index < 400; index++) {
+            appendEvent(0, 0);
+            simulator.runFor(100);
+            assertThat(getCatalog().dataflows()).hasSize(1);
+        }
+
+        String archive =
+                Namespace.DEFAULT.getArchiveTopic(getCatalog().dataflows().firstKey());
+        assertThat(simulator.awaitResult(
+                        log.connect(new SimulatedProcess(simulator)).describeTopic(archive)))
+                .isEmpty();
+        runFeed(30_000);
         assertOutputEqualsReference();
     }
 

@@ -1,0 +1,11 @@
+# K46: The fault test on real processes omits defaults, standbys and long runs
+
+- State: partly fixed
+- Test: the second `scripts/fault-test` in `scripts/test`
+- Found by: the project's own record
+
+`--automatic` uses the default `'parallelism'` and `'replicas'`, and `--interval-join` adds an interval join with a view. CI runs both, with a standby and three more kinds of fault.
+
+A run could not exceed an hour, because a snapshot then deletes the catalog's history. The test now records that topic as it is written.
+
+The test does not let source records expire, and runs neither `apply` nor an upgrade.
