@@ -4,4 +4,7 @@
 - Test: expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory`
 - Found by: the project's own record
 
-State moves to disk by key, so one group's distinct values, or all rows of one step, must fit in memory. No fix has been tried.
+State moves to disk by key, so one group's distinct values, or all rows of one step, must fit in memory. No fix has been written. Two were considered:
+
+- Planning `COUNT(DISTINCT)` as two windows makes each value a key. But the first window's results then pass one exchange in one step, which has a similar limit, and stored queries would lose their node IDs.
+- Dividing a set into pages changes the snapshots and the partial aggregates, and the multiplicities of `HOP`.

@@ -76,7 +76,11 @@ record ProcessCluster(Path directory) {
     /** A client program whose standard output and error go to files. */
     record ClientProcess(Process process, Path output, Path errors) {
         CommandResult awaitResult() throws IOException, InterruptedException {
-            if (!process.waitFor(CLIENT_TIMEOUT)) {
+            return awaitResult(CLIENT_TIMEOUT);
+        }
+
+        CommandResult awaitResult(Duration timeout) throws IOException, InterruptedException {
+            if (!process.waitFor(timeout)) {
                 process.destroyForcibly();
             }
             return new CommandResult(process.waitFor(), Files.readString(output), Files.readString(errors));

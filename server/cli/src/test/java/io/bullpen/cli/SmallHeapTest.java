@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.LocalStatus;
 import io.bullpen.data.Hashing;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.sql.ValueText;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -156,6 +158,7 @@ class SmallHeapTest {
 
     @Test
     @Stress
+    @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
         startCluster(HEAP_MEBIBYTES);
         createQueries(300, _ -> TEMPLATES.getFirst());
@@ -182,6 +185,7 @@ class SmallHeapTest {
 
     @Test
     @Stress
+    @ExpectedFailure(bug = "K32", message = "stopped queries")
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
         startCluster(HEAP_MEBIBYTES);
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
@@ -195,6 +199,7 @@ class SmallHeapTest {
     /** The survivor holds nine times its heap. */
     @Test
     @Stress
+    @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
         startCluster(HEAP_MEBIBYTES);
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
@@ -251,7 +256,21 @@ class SmallHeapTest {
     private void finishDayAndVerify(String... options) throws Exception {
         timeMillis += DAY_MILLIS;
         awaitCommit("unrelated");
-        cluster.runCommand("verify --timeout 10m", options);
+        // It has the heap of this process, where an OutOfMemoryError would also end the other tests.
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--class-path=" + System.getProperty("java.class.path"),
+                BullpenCommand.class.getName(),
+                "verify",
+                "--timeout=10m",
+                "--data-dir=" + directory));
+        command.addAll(List.of(options));
+        CommandResult result = cluster.startClient(command).awaitResult(Duration.ofMinutes(15));
+        assertThat(result.output() + result.errors()).doesNotContain("OutOfMemoryError");
+        result.assertSuccess();
         assertThat(workers).allMatch(ProcessHandle::isAlive);
     }
 

@@ -1,0 +1,20 @@
+# K43: Memory tests were given larger heaps and less input
+
+- State: partly fixed
+- Test: expected failures `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true`
+- Found by: the project's own record
+
+Each test has its original heap, input and verification again. Each result is one run on a machine at three times its capacity.
+
+| test | restored | result |
+| --- | --- | --- |
+| state through a kill | all keys verified, instead of 10% | the survivor committed the whole day; `verify` exhausted its 1 GiB |
+| 300 queries on large records | 20 queries verified, instead of 2 | the workers committed the whole day; `verify` exhausted its 1 GiB |
+| 289 queries | 160 MiB instead of 480, and 60,000 rows instead of 30,000 | a script with the same case had queries suspended; see K32 |
+| mix 3 | 1 GiB instead of 3,328 MiB, its first feed, and all keys | the same command was ended unfinished; see K32 |
+| the fault test | `ExitOnOutOfMemoryError` on workers | not run |
+
+The first two runs preceded the fix of K36. What fills the verifier's heap was not examined.
+
+`SmallHeapTest` now runs `verify` as a process with the test's own heap size, because its `OutOfMemoryError` ended the JVM of all tests.
+The five long cases stay outside CI, as they were from their first commit. One of them alone takes ten minutes.
