@@ -10,8 +10,11 @@ const browser = await chromium.launch({
 });
 after(() => browser.close());
 
-/** Tests the page at `path` of $CONSOLE_URL, and leaves a screenshot in target/screenshots. */
-export function testPage(name, path, checkPage) {
+/**
+ * Tests the page at `path` of $CONSOLE_URL, and leaves a screenshot in target/screenshots. The browser must log exactly
+ * `expectedErrors`.
+ */
+export function testPage(name, path, checkPage, expectedErrors = []) {
   test(name, async () => {
     const baseUrl = process.env.CONSOLE_URL;
     const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
@@ -28,8 +31,8 @@ export function testPage(name, path, checkPage) {
     try {
       await page.goto(`${baseUrl}/#${path}`);
       await checkPage(page);
-      await page.locator("#failure:empty").waitFor({ state: "attached" });
-      assert.deepEqual([...new Set(errors)], []);
+      assert.equal(await page.locator("#failure").textContent(), "");
+      assert.deepEqual([...new Set(errors)], expectedErrors);
     } finally {
       const file = new URL(`../../../target/screenshots/${name.replaceAll(" ", "-")}.png`, import.meta.url);
       await page.screenshot({ path: fileURLToPath(file), fullPage: true });

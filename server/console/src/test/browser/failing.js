@@ -18,6 +18,8 @@ testPage("subscription resumes without a gap or a duplicate", "sql", async (page
   process.kill(Number(process.env.COORDINATOR_PID), "SIGTERM");
   await waitForText(page, "[role=status]", "Reconnecting");
   await page.getByText("Reconnecting").waitFor({ state: "hidden" });
+  // The page's own poll has also failed during the restart, and its next one clears the banner.
+  await page.locator("#failure").waitFor({ state: "hidden" });
   const times = page.locator("td:nth-child(2)");
   await times.nth(await times.count()).waitFor();
   const received = await times.allTextContents();

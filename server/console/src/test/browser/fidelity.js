@@ -93,6 +93,28 @@ testPage("response that ends early is reported as cut short", "sql", async (page
   await waitForText(page, "[role=log]", /was lost.*1 of 3 statements confirmed/);
 });
 
+testPage(
+  "script that the browser sends again runs once",
+  "sql",
+  async (page) => {
+    await executeScript("CREATE TABLE counters (id INT PRIMARY KEY, total INT); INSERT INTO counters VALUES (1, 0)");
+    const sendTwice = async (route) => {
+      await route.fetch();
+      await route.continue();
+    };
+    await page.route("**/api/sql", sendTwice, { times: 1 });
+    await runScript(page, "UPDATE counters SET total = total + 100");
+    await waitForText(page, "button:disabled", "Stop");
+    const messages = await page.getByRole("log").textContent();
+
+    await runScript(page, "SELECT total FROM counters");
+    assert.equal(await page.locator("td").textContent(), "100");
+    assert.match(messages, /Its statements may have run/);
+    await executeScript("DROP TABLE counters");
+  },
+  ["Failed to load resource: the server responded with a status of 409 (Conflict)"],
+);
+
 testPage("abandoned script is reported on the next page", "sql", async (page) => {
   for (const leavePage of [() => page.reload(), () => page.getByRole("link", { name: "Workers" }).click()]) {
     await stubScriptResponse(page, [{ statementCount: 3 }, { tag: "UPDATE 1" }]);

@@ -41,7 +41,8 @@ public final class ConsoleServer implements AutoCloseable {
                     config.jetty.addConnector((jetty, http) -> createConnector(jetty, http, address, authenticator));
                     config.staticFiles.add("/io/bullpen/console/web");
                     config.staticFiles.enableWebjars();
-                    config.routes.before(new RequestGuard(address.getHostString(), authenticator)::checkRequest);
+                    config.routes.before(new RequestGuard(
+                            address.getHostString(), authenticator, backend.control()::hasLoadedCatalog)::checkRequest);
                     addRoutes(config.routes);
                 })
                 .start();
@@ -77,7 +78,14 @@ public final class ConsoleServer implements AutoCloseable {
         routes.get("/api/relations", status::sendRelations);
         routes.get("/api/query", status::sendQuery);
         routes.get("/api/side-outputs", context -> context.json(SideOutputTail.readRecords(backend)));
-        routes.post("/api/sql", new SqlEndpoint(backend.sql())::executeScript);
+
+        ScriptTokens tokens = new ScriptTokens();
+        SqlEndpoint sql = new SqlEndpoint(backend.sql());
+        routes.get("/api/script-token", context -> context.result(tokens.createToken()));
+        routes.post("/api/sql", context -> {
+            tokens.consumeToken(context);
+            sql.executeScript(context);
+        });
         routes.exception(
                 QueryException.class,
                 (failure, context) ->
@@ -100,7 +108,7 @@ public final class ConsoleServer implements AutoCloseable {
 
     private void requireLeader() {
         if (!backend.control().isLeader()) {
-            LeaderEntry leader = backend.control().getCatalog().leader();
+            LeaderEntry leader = backend.control().findVerifiedLeader().orElse(null);
             String role = leader == null
                     ? "no coordinator leads yet"
                     : "this coordinator is a standby; use the leader, " + leader.nodeId();

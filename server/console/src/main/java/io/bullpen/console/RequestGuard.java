@@ -1,9 +1,11 @@
 package io.bullpen.console;
 
 import io.bullpen.security.Authenticator;
+import io.bullpen.security.Credentials;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Header;
+import io.javalin.http.ServiceUnavailableResponse;
 import io.javalin.http.TooManyRequestsResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
@@ -35,8 +37,10 @@ final class RequestGuard {
 
     private final String host;
     private final @Nullable Authenticator authenticator;
+    private final BooleanSupplier hasLoadedCatalog;
 
-    RequestGuard(String host, @Nullable Authenticator authenticator) {
+    RequestGuard(String host, @Nullable Authenticator authenticator, BooleanSupplier hasLoadedCatalog) {
+        this.hasLoadedCatalog = hasLoadedCatalog;
         this.host = host;
         this.authenticator = authenticator;
     }
@@ -70,12 +74,16 @@ final class RequestGuard {
         }
     }
 
-    private static void authenticateUser(Context context, Authenticator authenticator) throws InterruptedException {
+    private void authenticateUser(Context context, Authenticator authenticator) throws InterruptedException {
         BasicAuthCredentials credentials = parseCredentials(context);
         if (credentials == null) {
             throw createLoginError(context);
         }
         String user = credentials.getUsername();
+        if (!user.equals(Credentials.ADMINISTRATOR) && !hasLoadedCatalog.getAsBoolean()) {
+            throw new ServiceUnavailableResponse(
+                    "this coordinator has not loaded the catalog yet; try again in a few seconds");
+        }
         BooleanSupplier isPasswordUnchanged = authenticator.watchPassword(user);
         boolean proved = authenticator.checkPassword(user, credentials.getPassword());
         if (!authenticator.admitLogin(user, context.req().getRemoteAddr(), proved)) {

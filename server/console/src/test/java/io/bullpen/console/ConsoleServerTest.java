@@ -49,6 +49,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -148,6 +149,43 @@ class ConsoleServerTest {
         try (Socket socket = credentials.getTlsContext().getSocketFactory().createSocket(HOST, server.getPort())) {
             assertThat(requestHealth(socket, "unlisted.example")).startsWith("HTTP/1.1 200");
         }
+    }
+
+    @Test
+    void judgesNoPasswordOfTheCatalogBeforeItIsLoaded(@TempDir Path directory) throws Exception {
+        Credentials credentials = CredentialsGenerator.createDirectory(directory, List.of());
+        Map<String, String> verifiers =
+                Map.of("early", ScramVerifier.fromPassword("replaced").formatText());
+        cluster.leader = false;
+        cluster.catalogLoaded = false;
+        startServer(createEngine(), new Authenticator(credentials, user -> Optional.ofNullable(verifiers.get(user))));
+        client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
+
+        for (String path : List.of("/metrics", "/api/overview")) {
+            for (String login : List.of("analyst:valid", "early:replaced")) {
+                assertThat(sendAuthenticatedRequest(createRequest(path), login).statusCode())
+                        .isEqualTo(503);
+            }
+        }
+        String administratorLogin =
+                Files.readString(directory.resolve("admin.pgpass")).strip().replace("*:", "");
+        assertThat(sendAuthenticatedRequest(createRequest("/metrics"), administratorLogin)
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(sendRequest(createRequest("/health")).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void acceptsAScriptTokenOnceAndNotAfterARestart() throws Exception {
+        startServer(createEngine(), null);
+        String token = sendRequest(createRequest("/api/script-token")).body();
+        String unusedToken = sendRequest(createRequest("/api/script-token")).body();
+
+        assertThat(sendScriptWithToken(token)).isEqualTo(200);
+        assertThat(sendScriptWithToken(token)).isEqualTo(409);
+        server.close();
+        startServer(createEngine(), null);
+        assertThat(sendScriptWithToken(unusedToken)).isEqualTo(409);
     }
 
     @Test
@@ -297,6 +335,11 @@ class ConsoleServerTest {
             // The server's own idle timeout is 30 s.
             assertThat(service.closed).succeedsWithin(Duration.ofSeconds(20));
         }
+    }
+
+    private int sendScriptWithToken(String token) throws IOException, InterruptedException {
+        return sendRequest(createScriptRequest("SELECT 1").header("Bullpen-Script-Token", token))
+                .statusCode();
     }
 
     /** Returns the status line. The JDK's client cannot set the Host header. */

@@ -16,11 +16,17 @@ import java.util.function.Predicate;
 final class FixedCluster implements ClusterControl {
     volatile Catalog catalog = Catalog.EMPTY;
     volatile boolean leader = true;
+    volatile boolean catalogLoaded = true;
     volatile ClusterStatus status = new ClusterStatus(List.of());
 
     @Override
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    @Override
+    public boolean hasLoadedCatalog() {
+        return catalogLoaded;
     }
 
     @Override

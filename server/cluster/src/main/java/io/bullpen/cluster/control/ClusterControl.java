@@ -31,9 +31,14 @@ public interface ClusterControl {
         return CompletableFuture.completedFuture(getCatalog());
     }
 
+    /** Returns true once {@link #getCatalog} includes every update that preceded the start of this process. */
+    default boolean hasLoadedCatalog() {
+        return true;
+    }
+
     boolean isLeader();
 
-    /** Returns the catalog's leader, unless it may be the leader of a cluster of which this one is a copy. */
+    /** Returns the catalog's leader, unless that is this standby, or may be the leader of a cluster of which this one is a copy. */
     default Optional<LeaderEntry> findVerifiedLeader() {
         return Optional.ofNullable(getCatalog().leader());
     }

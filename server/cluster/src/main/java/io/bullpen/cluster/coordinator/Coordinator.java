@@ -134,13 +134,19 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public boolean hasLoadedCatalog() {
+        return isLeader() || leaderVerifier.hasLoadedCatalog();
+    }
+
+    @Override
     public boolean isLeader() {
         return leader != null;
     }
 
     @Override
     public Optional<LeaderEntry> findVerifiedLeader() {
-        return leaderVerifier.findLeader();
+        // The catalog names this node shortly before its term begins, and after it ends.
+        return leaderVerifier.findLeader().filter(recorded -> isLeader() || !recorded.isSameNode(identity));
     }
 
     @Override

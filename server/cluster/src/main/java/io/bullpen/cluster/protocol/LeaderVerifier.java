@@ -36,6 +36,11 @@ public final class LeaderVerifier {
                 _ -> scope.schedule(RETRY_MILLIS, this::start));
     }
 
+    /** Returns true once the catalog has every transaction that preceded {@link #start}. Any thread may call it. */
+    public boolean hasLoadedCatalog() {
+        return catalogLog.getCatalog().version() >= initialVersion;
+    }
+
     /** Returns the catalog's leader if it is verified. Any thread may call it. */
     public Optional<LeaderEntry> findLeader() {
         Catalog catalog = catalogLog.getCatalog();

@@ -2,6 +2,7 @@
 export const ANSWER_TIMEOUT_SECONDS = 3;
 
 const RESUME_DELAY_MILLIS = 500;
+const TOKEN_HEADER = "Bullpen-Script-Token";
 
 /** The coordinator is unreachable or does not lead, so the same request may succeed later. */
 class ConnectionError extends Error {}
@@ -14,8 +15,10 @@ async function sendRequest(path, options) {
   const response = await fetch(`${location.origin}/api/${path}`, options).catch(throwConnectionError);
   if (!response.ok) {
     const message = await response.text();
+    // Without the token, this may be the response to a repetition of a request that has run.
+    const mayBeRepeated = options.headers?.[TOKEN_HEADER] && !response.headers.has(TOKEN_HEADER);
     throw Object.assign(response.status === 503 ? new ConnectionError(message) : new Error(message), {
-      isAnswer: response.status < 500 || response.status === 503,
+      isAnswer: !mayBeRepeated && (response.status < 500 || response.status === 503),
     });
   }
   return response;
@@ -40,8 +43,14 @@ function parseCell(text, column) {
   return column.type === "BOOLEAN" ? text === "t" : text;
 }
 
-async function* readMessages(sql, signal) {
-  const response = await sendRequest("sql", { method: "POST", body: sql, signal });
+/** Returns headers with which the coordinator accepts one request, however often the browser sends it. */
+async function fetchTokenHeaders(signal) {
+  const response = await sendRequest("script-token", { signal });
+  return { [TOKEN_HEADER]: await response.text().catch(throwConnectionError) };
+}
+
+async function* readMessages(sql, headers, signal) {
+  const response = await sendRequest("sql", { method: "POST", headers, body: sql, signal });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const readChunk = () => reader.read().catch(throwConnectionError);
   let incompleteLine = "";
@@ -75,7 +84,8 @@ export async function* executeSql(script, signal) {
     // The line break ends a comment in the filter.
     const sql = subscription ? `${subscription.sql}\nFROM '${subscription.position}'` : script;
     try {
-      for await (const message of readMessages(sql, signal)) {
+      const headers = subscription ? {} : await fetchTokenHeaders(signal);
+      for await (const message of readMessages(sql, headers, signal)) {
         subscription = message.subscription ?? subscription;
         if (subscription && message.rows?.length > 0) {
           subscription.position = message.rows.at(-1).at(-1);

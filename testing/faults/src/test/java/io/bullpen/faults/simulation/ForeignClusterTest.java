@@ -81,6 +81,25 @@ class ForeignClusterTest extends ClusterFixture {
     }
 
     @Test
+    void neverNamesItselfAsTheLeaderOfAStandby() {
+        Coordinator copy = startCopiedCoordinator("copied-coordinator");
+        assertThat(simulator.runUntil(() -> copy.findVerifiedLeader().isPresent(), 20_000))
+                .isTrue();
+        assertThat(copy.isLeader()).isTrue();
+    }
+
+    @Test
+    void reportsWhetherAStandbyHasLoadedTheCatalog() {
+        Coordinator copy = startCopiedCoordinator("copied-coordinator");
+        assertThat(copy.hasLoadedCatalog()).isFalse();
+
+        simulator.runFor(2000);
+
+        assertThat(copy.isLeader()).isFalse();
+        assertThat(copy.hasLoadedCatalog()).isTrue();
+    }
+
+    @Test
     void holdsNoTaskOfOriginal() {
         Coordinator copy = startCopiedCoordinator("copied-coordinator");
         assertThat(simulator.runUntil(copy::isLeader, 20_000)).isTrue();
