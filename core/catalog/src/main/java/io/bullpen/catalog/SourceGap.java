@@ -16,7 +16,7 @@ import java.util.Map;
  * @param sideOutputOffsets by name, the end offsets of the late and the rejected topic
  * @param sourceOffsets by partition, an offset from which no side output lies below {@code sideOutputOffsets}
  * @param sourceReplaced true if the topic may have been replaced or truncated, so that its offsets do not show the loss
- * @param removedWriters the versions that left the catalog with the failed dataflows, and had other columns than the new ones
+ * @param removedWriters the versions with output that left the catalog with the failed dataflows
  */
 @Stored("SourceGap")
 public record SourceGap(
@@ -34,11 +34,14 @@ public record SourceGap(
         @Stored(value = "removedWriters", defaultJson = "[]")
         List<RemovedWriter> removedWriters)
         implements CatalogChange {
-    /** A version whose rows may remain in the result topic with the ID {@code topicId}. */
+    /** A version whose rows may remain in the result topic with the ID {@code topicId}. The times bound its output. */
     public record RemovedWriter(
             @Stored("topicId") String topicId,
             @Stored("queryId") int queryId,
-            @Stored("columns") List<Column> columns) {}
+            @Stored("columns") List<Column> columns,
+            @Stored(value = "schemaId", defaultJson = "0") int schemaId,
+            @Stored(value = "startNanos", defaultJson = "0") long startNanos,
+            @Stored(value = "endNanos", defaultJson = "0") long endNanos) {}
 
     /** Returns a gap in the late and rejected records alone. It exempts no output from verification. */
     public static SourceGap ofSideOutputs(String table, String cause) {

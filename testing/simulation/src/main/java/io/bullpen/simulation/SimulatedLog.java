@@ -335,7 +335,7 @@ public final class SimulatedLog {
         return simulator.getRandom().nextDouble() < failureProbability;
     }
 
-    Optional<TopicDescription> describeTopic(String name) {
+    public Optional<TopicDescription> describeTopic(String name) {
         return Optional.ofNullable(topics.get(name))
                 .map(topic -> new TopicDescription(
                         topic.id(),

@@ -101,8 +101,8 @@ class ReportTest {
                 Map.of("active", 2, "idle", 3),
                 List.of(),
                 List.of());
-        var verification =
-                new VerificationReport(new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences, List.of());
+        var verification = new VerificationReport(
+                new TreeMap<>(Map.of("rare", 1L)), 1, 0, 0, 0, null, differences, List.of(), List.of());
         return Benchmark.buildReport(Map.of("workers", 2), verification, measurements);
     }
 

@@ -57,6 +57,7 @@ public final class ExpectedRows {
                 versions.stream().map(entry -> ReferenceQuery.of(entry, null)).toList(),
                 catalog.references(),
                 Parallelism.CALLING_THREAD);
+        rangesByTable.keySet().forEach(table -> SourceSnapshot.checkTopicId(store, catalog.getStream(table)));
         List<SourceSnapshot> sources = new ArrayList<>();
         rangesByTable.forEach((table, ranges) -> sources.add(SourceSnapshot.of(catalog, table, ranges, versions)));
         try (MergedScan scan = new MergedScan(store, sources, _ -> SourceSelector.ALL_ROWS, Parallelism.ALL_CORES)) {

@@ -13,7 +13,6 @@ import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Futures;
@@ -184,14 +183,16 @@ public final class GapResumption {
         for (QueryEntry current : queries) {
             for (QueryEntry version :
                     QueryLineage.of(context.catalog(), current).versions()) {
-                List<Column> columns = version.query().plan().columns();
-                if (hasFailed(version)
-                        && version.hasOutput()
-                        && !columns.equals(current.query().plan().columns())) {
+                if (hasFailed(version) && version.hasOutput()) {
                     lookups.add(context.log()
                             .describeTopic(version.topic())
                             .thenApply(topic -> topic.map(description -> new SourceGap.RemovedWriter(
-                                    description.id(), version.query().id(), columns))));
+                                    description.id(),
+                                    version.query().id(),
+                                    version.query().plan().columns(),
+                                    version.query().schemaId(),
+                                    version.outputStartNanos(),
+                                    version.endNanos()))));
                 }
             }
         }

@@ -7,6 +7,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
@@ -18,6 +19,7 @@ import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -49,6 +51,11 @@ record SimulatedStore(SimulatedLog log, boolean includesExpired) implements Reco
                         ? new OffsetRange(0, range.end())
                         : range)
                 .toList();
+    }
+
+    @Override
+    public Optional<String> findTopicId(String topic) {
+        return log.describeTopic(topic).map(TopicDescription::id);
     }
 
     @Override

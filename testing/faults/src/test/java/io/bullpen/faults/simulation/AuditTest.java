@@ -1,6 +1,7 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
@@ -190,6 +191,59 @@ class AuditTest extends ClusterFixture {
         assertThat(actual.formatHex()).isEqualTo(expected.formatHex());
     }
 
+    @ParameterizedTest
+    @CsvSource({"json, true", "avro, true", "protobuf, true", "avro, false"})
+    void keepsTheHashOfAFinalRangeAfterAGap(String format, boolean replacedBeforeGap) {
+        String replacement =
+                "CREATE OR REPLACE QUERY replaced AS SELECT event_time AS renamed, CAST(7 AS BIGINT) AS id FROM events";
+        execute("CREATE QUERY replaced WITH ('format' = '%s') AS SELECT CAST(7 AS BIGINT) AS id, event_time FROM events"
+                .formatted(format));
+        runFeed(3000);
+        if (replacedBeforeGap) {
+            execute(replacement);
+        }
+        runFeed(6000);
+        AuditPeriod period = new AuditPeriod(getNowNanos() - 20_000_000_000L, getNowNanos() - 2_000_000_000L);
+        OutputHash expected = runAudit(period).outputs().get("replaced");
+
+        recreateSourceTopic();
+        resumeAfterGap();
+        if (!replacedBeforeGap) {
+            execute(replacement);
+            runFeed(3000);
+        }
+
+        OutputHash actual = runAudit(period).outputs().get("replaced");
+        assertThat(actual.getRowCount()).isPositive().isEqualTo(expected.getRowCount());
+        assertThat(actual.formatHex()).isEqualTo(expected.formatHex());
+    }
+
+    @Test
+    void countsNoRecordOfARecreatedSourceTopic() {
+        recreateSourceTopic();
+
+        AuditReport report = runAudit(AuditPeriod.UNBOUNDED);
+        assertThat(report.partitions()).isEmpty();
+        assertThat(report.listProblems()).singleElement().asString().contains("created again");
+        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("created again");
+
+        List.of("totals", "copy_a", "copy_b", "copy_avro").forEach(query -> execute("DROP QUERY " + query));
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).formatText()).contains("created again", "FAILED");
+    }
+
+    @Test
+    void failsWhenAllRecordsOfTheTimeRangeAreLost() {
+        AuditPeriod lost = new AuditPeriod(getNowNanos() - 4_000_000_000L, getNowNanos() - 2_000_000_000L);
+        assertThat(runAudit(lost).listProblems()).isEmpty();
+
+        recreateSourceTopic();
+        resumeAfterGap();
+
+        assertThat(runAudit(lost).formatText()).contains("FAILED: no checkpoint covers");
+        assertThat(runAudit(new AuditPeriod(lost.endNanos(), getNowNanos())).listProblems())
+                .isEmpty();
+    }
+
     @Test
     void assignsARowToOneRangeOrNamesItIfItsTimeIsNull() {
         String sparseTime = "CASE WHEN name = 'k0' THEN event_time END AS sparse_time";
@@ -280,6 +334,20 @@ class AuditTest extends ClusterFixture {
         assertThat(getCatalog().listDataflows("history")).hasSize(1);
 
         assertAuditRequiresLateHistory(AuditPeriod.UNBOUNDED);
+    }
+
+    /** The first record of the new topic is invalid, so it has neither an event time nor a watermark. */
+    private void recreateSourceTopic() {
+        log.deleteTopic("events");
+        log.ensureTopic("events", 2);
+        log.appendRecord(new LogPartition("events", 1), null, ByteSlice.ofUtf8("{"), Map.of());
+        runFeed(10_000);
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+    }
+
+    private void resumeAfterGap() {
+        execute("ALTER TABLE events RESUME AFTER GAP");
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 8000);
     }
 
     private void assertAuditRequiresLateHistory(AuditPeriod period) {

@@ -24,7 +24,7 @@ public record AuditReport(
                             formatProblem(audit.range().table(), audit.range().partition(), problem)));
         }
         problems.addAll(otherProblems);
-        return problems.isEmpty() && countSourceRecords() == 0
+        return problems.isEmpty() && partitions.stream().allMatch(PartitionAudit::followsPeriod)
                 ? List.of(
                         "no checkpoint covers a retained record of this time range; widen the range, or wait for a checkpoint")
                 : problems;

@@ -7,6 +7,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.reference.source.SourceSnapshot;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,6 +37,13 @@ public final class Auditor {
         List<String> otherProblems = new ArrayList<>();
         long unauditedOffsetCount = 0;
         for (StreamEntry stream : catalog.streams().values()) {
+            Optional<String> replacement = SourceSnapshot.explainTopicReplacement(store, stream);
+            if (replacement.isPresent()) {
+                boolean hasReaders =
+                        !catalog.listDataflows(stream.table().name()).isEmpty();
+                (hasReaders ? otherProblems : warnings).add(replacement.get());
+                continue;
+            }
             StreamAuditor auditor = new StreamAuditor(store, namespace, catalog, stream, checkpoints);
             List<ReplayMark> allMarks = new ArrayList<>();
             for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {

@@ -2,7 +2,6 @@ package io.bullpen.reference.audit;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.QueryLineage;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.store.RecordStore;
 import java.math.BigInteger;
@@ -32,7 +31,8 @@ public final class OutputHash {
     /** Hashes the rows in the topic of {@code entry} whose {@linkplain ResultTimes time} is in {@code period}. */
     static OutputHash computeHash(RecordStore store, Catalog catalog, QueryEntry entry, AuditPeriod period) {
         OutputHash hash = new OutputHash();
-        ResultTimes times = new ResultTimes(QueryLineage.of(catalog, entry).listWriters());
+        ResultTimes times =
+                new ResultTimes(catalog, entry, store.findTopicId(entry.topic()).orElse(null));
         boolean bounded = !period.equals(AuditPeriod.UNBOUNDED) && times.hasTimestampColumn();
         store.scanTopic(entry.topic(), record -> {
             byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);

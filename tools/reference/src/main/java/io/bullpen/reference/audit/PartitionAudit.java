@@ -8,6 +8,11 @@ import java.util.List;
  *
  * @param sourceCounts the reference's classification of the records in the log
  * @param distinctCount the number of those records that are in no earlier range of the audit
+ * @param followsPeriod true if none of those records precedes the end of the audited period
  */
 public record PartitionAudit(
-        CountedRange range, RecordCounts sourceCounts, long distinctCount, List<String> problems) {}
+        CountedRange range,
+        RecordCounts sourceCounts,
+        long distinctCount,
+        boolean followsPeriod,
+        List<String> problems) {}

@@ -1,31 +1,58 @@
 package io.bullpen.reference.audit;
 
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.data.Column;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.DataFormat;
 import io.bullpen.reference.encoding.RowFormats;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the times of the records in the result topic of one query, whose versions can have different columns. */
 final class ResultTimes {
-    private final List<QueryEntry> writers;
+    /** The versions with output, oldest first. */
+    private final List<Writer> writers;
+
     private final boolean hasOneLayout;
 
-    /** {@code writers} are the versions with output, oldest first. */
-    ResultTimes(List<QueryEntry> writers) {
-        this.writers = writers;
-        hasOneLayout = writers.stream()
-                        .map(entry -> entry.query().plan().columns())
-                        .distinct()
-                        .count()
-                == 1;
+    private record Writer(List<Column> columns, DataFormat format, int schemaId, AuditPeriod outputPeriod) {}
+
+    /** {@code topicId} is the ID of the result topic of {@code entry}, or null if it is unknown. */
+    ResultTimes(Catalog catalog, QueryEntry entry, @Nullable String topicId) {
+        SortedMap<Integer, Writer> writersById = new TreeMap<>();
+        catalog.gaps().stream()
+                .flatMap(gap -> gap.removedWriters().stream())
+                .filter(removed -> removed.topicId().equals(topicId))
+                .forEach(removed -> writersById.put(
+                        removed.queryId(),
+                        new Writer(
+                                removed.columns(),
+                                entry.query().format(),
+                                removed.schemaId(),
+                                new AuditPeriod(removed.startNanos(), removed.endNanos()))));
+        for (QueryEntry version : QueryLineage.of(catalog, entry).listWriters()) {
+            StandingQuery query = version.query();
+            writersById.put(
+                    query.id(),
+                    new Writer(
+                            query.plan().columns(),
+                            query.format(),
+                            query.schemaId(),
+                            new AuditPeriod(version.outputStartNanos(), version.endNanos())));
+        }
+        writers = List.copyOf(writersById.values());
+        hasOneLayout = writers.stream().map(Writer::columns).distinct().count() == 1;
     }
 
     boolean hasTimestampColumn() {
-        return writers.stream()
-                .flatMap(entry -> entry.query().plan().columns().stream())
-                .anyMatch(RowFormats::isTimestamp);
+        return writers.stream().flatMap(writer -> writer.columns().stream()).anyMatch(RowFormats::isTimestamp);
     }
 
     /**
@@ -37,11 +64,10 @@ final class ResultTimes {
             return decodeTime(value, writers.getFirst());
         }
         Set<Optional<Long>> candidates = new HashSet<>();
-        for (QueryEntry writer : writers.reversed()) {
-            if (RowFormats.isEncodedBy(value, writer.query())) {
+        for (Writer writer : writers.reversed()) {
+            if (RowFormats.isEncodedBy(value, writer.columns(), writer.format(), writer.schemaId())) {
                 Optional<Long> time = decodeTime(value, writer);
-                if (time.filter(new AuditPeriod(writer.outputStartNanos(), writer.endNanos())::contains)
-                        .isPresent()) {
+                if (time.filter(writer.outputPeriod()::contains).isPresent()) {
                     return time;
                 }
                 candidates.add(time);
@@ -50,8 +76,7 @@ final class ResultTimes {
         return candidates.size() == 1 ? candidates.iterator().next() : Optional.empty();
     }
 
-    private static Optional<Long> decodeTime(byte[] value, QueryEntry writer) {
-        return Optional.ofNullable(RowFormats.decodeFirstTimestamp(
-                value, writer.query().plan().columns(), writer.query().format()));
+    private static Optional<Long> decodeTime(byte[] value, Writer writer) {
+        return Optional.ofNullable(RowFormats.decodeFirstTimestamp(value, writer.columns(), writer.format()));
     }
 }

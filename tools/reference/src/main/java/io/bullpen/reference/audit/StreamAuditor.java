@@ -6,6 +6,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.OffsetSet;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.OffsetRange;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -83,7 +85,8 @@ final class StreamAuditor {
                         findLastPoint(
                                         listPoints(marks, range.partition()),
                                         range.offsets().start())
-                                .orElseThrow()))
+                                .orElseThrow(),
+                        period))
                 .toList();
     }
 
@@ -148,7 +151,8 @@ final class StreamAuditor {
             audits.add(auditRange(
                     new CountedRange(
                             stream.table().name(), CountedRange.NO_DATAFLOW, partition, offsets, RecordCounts.ZERO),
-                    findLastPoint(points, offsets.start()).orElseThrow()));
+                    findLastPoint(points, offsets.start()).orElseThrow(),
+                    period));
         }
         unauditedOffsets.put(partition, periodOffsets.subtract(getAuditedOffsets(partition)));
         return audits;
@@ -254,8 +258,18 @@ final class StreamAuditor {
                                 .contains(offset));
     }
 
+    /** Returns the time of a record without rows. Before the first watermark of a partition, that is the end of the last gap. */
+    private long estimateTimeNanos(long watermarkNanos) {
+        return watermarkNanos != Long.MIN_VALUE
+                ? watermarkNanos
+                : catalog.listGaps(stream.table().name()).stream()
+                        .mapToLong(SourceGap::endNanos)
+                        .reduce(Long.MIN_VALUE, Math::max);
+    }
+
     /** {@code start} is a retained point no later than {@code range}. */
-    private PartitionAudit auditRange(CountedRange range, SourcePoint start) {
+    private PartitionAudit auditRange(CountedRange range, SourcePoint start, AuditPeriod period) {
+        LongAccumulator minTimeNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
         LongAdder acceptedCount = new LongAdder();
         LongAdder distinctCount = new LongAdder();
         List<Long> lateOffsets = new ArrayList<>();
@@ -265,8 +279,15 @@ final class StreamAuditor {
         long firstCoveredOffset = gaps.findFirstCoveredOffset(range.table(), range.partition());
         history.classifyRange(start, range.offsets(), (outcome, offset) -> {
             switch (outcome) {
-                case RecordOutcome.Accepted _ -> acceptedCount.increment();
+                case RecordOutcome.Accepted accepted -> {
+                    acceptedCount.increment();
+                    accepted.rows().forEach(row -> minTimeNanos.accumulate(row.timeNanos()));
+                    if (accepted.rows().isEmpty()) {
+                        minTimeNanos.accumulate(estimateTimeNanos(start.watermarkNanos()));
+                    }
+                }
                 case RecordOutcome.Excluded excluded -> {
+                    minTimeNanos.accumulate(estimateTimeNanos(excluded.watermarkNanos()));
                     (excluded.reason() == RecordOutcome.Reason.LATE ? lateOffsets : rejectedOffsets).add(offset);
                     if (offset < firstCoveredOffset || isAheadOfWriter(excluded)) {
                         optionalOffsets.add(offset);
@@ -290,6 +311,7 @@ final class StreamAuditor {
                     "the engine's counts differ from the log, which has %d accepted, %d late and %d rejected records"
                             .formatted(counts.accepted(), counts.late(), counts.rejected()));
         }
-        return new PartitionAudit(counted, counts, distinctCount.sum(), problems);
+        return new PartitionAudit(
+                counted, counts, distinctCount.sum(), minTimeNanos.get() >= period.endNanos(), problems);
     }
 }

@@ -69,11 +69,12 @@ public final class RowFormats {
         }
     }
 
-    /** Returns true if {@code query} encodes some row as exactly {@code bytes}. */
-    public static boolean isEncodedBy(byte[] bytes, StandingQuery query) {
+    /** Returns true if a query with {@code columns}, {@code format} and {@code schemaId} encodes some row as exactly {@code bytes}. */
+    public static boolean isEncodedBy(byte[] bytes, List<Column> columns, DataFormat format, int schemaId) {
         try {
             return Arrays.equals(
-                    bytes, encodeRow(decodeResult(bytes, query.plan().columns(), query.format()), query));
+                    bytes,
+                    ReferenceFormat.of(format).encodeResult(decodeResult(bytes, columns, format), columns, schemaId));
         } catch (IOException _) {
             return false;
         }

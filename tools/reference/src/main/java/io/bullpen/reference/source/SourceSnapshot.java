@@ -12,6 +12,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,6 +56,25 @@ public record SourceSnapshot(
             }
         }
         return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.schemaHistory());
+    }
+
+    /** Returns a description if the offsets that the catalog has for {@code stream} belong to an earlier topic of the same name. */
+    public static Optional<String> explainTopicReplacement(RecordStore store, StreamEntry stream) {
+        return store.findTopicId(stream.table().topic())
+                .filter(id -> !id.equals(stream.topicId()))
+                .map(_ ->
+                        "topic \"%s\" was deleted and created again, so the records that table \"%s\" has read are lost"
+                                .formatted(
+                                        stream.table().topic(), stream.table().name()));
+    }
+
+    /** Fails if {@link #explainTopicReplacement} has a description. */
+    public static void checkTopicId(RecordStore store, StreamEntry stream) {
+        explainTopicReplacement(store, stream).ifPresent(description -> {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    description + "; run ALTER TABLE ... RESUME AFTER GAP, or select other queries with --query");
+        });
     }
 
     /** Returns the number of offsets, which includes transaction markers and aborted records. */

@@ -10,9 +10,11 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.environment.log.TopicDescription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +40,11 @@ public final class LogRecordStore implements RecordStore, AutoCloseable {
     @Override
     public List<OffsetRange> listOffsets(String topic) {
         return awaitResult(log.describeTopic(topic)).isEmpty() ? List.of() : awaitResult(log.listOffsets(topic));
+    }
+
+    @Override
+    public Optional<String> findTopicId(String topic) {
+        return awaitResult(log.describeTopic(topic)).map(TopicDescription::id);
     }
 
     @Override

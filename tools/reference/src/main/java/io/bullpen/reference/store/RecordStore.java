@@ -5,6 +5,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -12,6 +13,11 @@ import java.util.function.Consumer;
 public interface RecordStore {
     /** Returns the offsets of each partition of {@code topic}, or an empty list if the topic does not exist. */
     List<OffsetRange> listOffsets(String topic);
+
+    /** Returns the ID of {@code topic}, unless it does not exist or this store has no IDs. */
+    default Optional<String> findTopicId(String topic) {
+        return Optional.empty();
+    }
 
     /** Returns one page per request, after waiting up to {@code maxWaitMillis} for a record. */
     List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis);

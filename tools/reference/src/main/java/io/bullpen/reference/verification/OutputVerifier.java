@@ -83,6 +83,7 @@ public final class OutputVerifier {
         for (int attempt = 1; ; attempt++) {
             Catalog catalog = catalogReader.get();
             List<String> omissions = new ArrayList<>();
+            List<String> comparisonErrors = new ArrayList<>();
             List<QueryVersions> selected = listQueries(catalog);
             List<QueryVersions> comparable = new ArrayList<>();
             for (QueryVersions query : selected) {
@@ -93,13 +94,13 @@ public final class OutputVerifier {
                 } else {
                     new FailureIntervals(catalog)
                             .explainOmission(query)
-                            .ifPresentOrElse(omissions::add, () -> comparable.add(query));
+                            .ifPresentOrElse(comparisonErrors::add, () -> comparable.add(query));
                 }
             }
             List<QueryVersions> queries = sampleQueries(comparable);
             VerificationContext context = takeSnapshot(queries, selected);
-            VerificationReport report =
-                    compareQueries(context, collectTopics(queries), collectTopics(selected), omissions);
+            VerificationReport report = VerificationReport.createEmpty(options, omissions, comparisonErrors)
+                    .mergeWith(compareQueries(context, collectTopics(queries), collectTopics(selected)));
             if (report.differences().isEmpty() || context.isCatalogCurrent()) {
                 return report;
             }
@@ -163,7 +164,7 @@ public final class OutputVerifier {
 
     /** Compares {@code resultTopics}, and the side outputs of the streams of all queries with {@code selectedTopics}. */
     private VerificationReport compareQueries(
-            VerificationContext context, Set<String> resultTopics, Set<String> selectedTopics, List<String> omissions) {
+            VerificationContext context, Set<String> resultTopics, Set<String> selectedTopics) {
         Map<List<DataflowInput>, List<QueryVersions>> queriesByInputs =
                 QueryVersions.listAll(context.catalog()).stream()
                         .filter(query -> selectedTopics.contains(query.getTopic()))
@@ -172,21 +173,29 @@ public final class OutputVerifier {
                                         query.getNewest().query().plan()),
                                 LinkedHashMap::new,
                                 Collectors.toList()));
-        // The side outputs of a stream are compared once, with the running queries that wait for the fewest other
-        // streams.
+        // The side outputs of a stream are compared with the running queries that wait for the fewest other streams.
+        // If all of them wait for some, each group must compare them, because any of them may have read the furthest.
         List<List<QueryVersions>> groups = new ArrayList<>(queriesByInputs.values());
         groups.sort(Comparator.<List<QueryVersions>, Boolean>comparing(
                         group -> group.stream().noneMatch(QueryVersions::isRunning))
                 .thenComparingInt(group -> group.getFirst().getStreams().size()));
         Set<String> comparedTables = new HashSet<>();
-        VerificationReport report = VerificationReport.createEmpty(options, omissions);
+        Set<String> fullyReadTables = new HashSet<>();
+        VerificationReport report = VerificationReport.createEmpty(options, List.of(), List.of());
         for (List<QueryVersions> group : groups) {
             List<DataflowInput> inputs = DataflowInput.listInputs(
                     group.getFirst().getNewest().query().plan());
-            List<SideOutputComparison> sideOutputs = inputs.stream()
-                    .filter(input -> comparedTables.add(input.table()))
-                    .map(input -> new SideOutputComparison(context, input.table(), inputs))
-                    .toList();
+            boolean running = group.stream().anyMatch(QueryVersions::isRunning);
+            List<SideOutputComparison> sideOutputs = new ArrayList<>();
+            for (DataflowInput input : inputs) {
+                boolean repeated = !comparedTables.add(input.table());
+                if (!repeated || (running && !fullyReadTables.contains(input.table()))) {
+                    sideOutputs.add(new SideOutputComparison(context, input.table(), inputs, repeated));
+                }
+                if (inputs.size() == 1) {
+                    fullyReadTables.add(input.table());
+                }
+            }
             List<QueryVersions> compared = group.stream()
                     .filter(query -> resultTopics.contains(query.getTopic()))
                     .toList();

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 /** Compares the late and rejected outputs of one stream with the reference's classification. */
 final class SideOutputComparison {
     private final String table;
+    private final boolean repeated;
     private final TopicComparison late;
     private final TopicComparison rejected;
     /** By source partition, where the side outputs must be complete. */
@@ -41,7 +42,8 @@ final class SideOutputComparison {
     }
 
     /** The batches come from a scan of {@code inputs}, which include {@code table}. */
-    SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs) {
+    SideOutputComparison(VerificationContext context, String table, List<DataflowInput> inputs, boolean repeated) {
+        this.repeated = repeated;
         this.table = table;
         late = TopicComparison.ofSideOutput(
                 context, context.namespace().getLatePartition(table), SideRecords::normalizeExcluded);
@@ -88,6 +90,11 @@ final class SideOutputComparison {
                         "The oldest late and rejected records of table \"%s\" were not compared, because their input is no longer retained."
                                 .formatted(table))
                 : Optional.empty();
+    }
+
+    /** Returns true if an earlier comparison has counted the same records. */
+    boolean isRepeated() {
+        return repeated;
     }
 
     TopicComparison getLate() {

@@ -41,6 +41,7 @@ final class TopicComparison {
 
     private final Map<@Nullable String, Integer> partitionsByKey = new HashMap<>();
     private Predicate<@Nullable String> keyFilter = _ -> true;
+    private List<Integer> unreadPartitions = List.of();
 
     private record KeyedRecord(@Nullable String key, byte[] value, long offset) {}
 
@@ -94,6 +95,14 @@ final class TopicComparison {
                 : Optional.empty();
     }
 
+    Optional<String> explainUnreadRecords() {
+        return unreadPartitions.isEmpty() || !context.options().complete()
+                ? Optional.empty()
+                : Optional.of(
+                        "The last records in partitions %s of %s were not compared, because an open transaction outlasted --timeout."
+                                .formatted(unreadPartitions, topic));
+    }
+
     void retainKeys(Predicate<@Nullable String> newKeyFilter) {
         keyFilter = newKeyFilter;
         matcher.retainKeys(newKeyFilter);
@@ -130,7 +139,8 @@ final class TopicComparison {
                 progressNanos = System.nanoTime();
                 matcher.reportUnexpected(ranges);
             } else if (context.hasTimedOut(progressNanos)) {
-                // The rest is behind an open transaction, so no consumer sees it.
+                // An open transaction hides the committed records after it only until it ends.
+                unreadPartitions = cursor.listUnfinishedPartitions(ranges);
                 return;
             }
         }

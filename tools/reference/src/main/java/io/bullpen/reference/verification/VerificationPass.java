@@ -56,6 +56,7 @@ final class VerificationPass {
         List<QueryEntry> entries =
                 candidates.stream().flatMap(query -> query.entries().stream()).toList();
         Catalog catalog = context.catalog();
+        tables.forEach(table -> SourceSnapshot.checkTopicId(context.store(), catalog.getStream(table.name())));
         List<SourceSnapshot> sources = tables.stream()
                 .map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()), entries))
                 .toList();
@@ -164,9 +165,11 @@ final class VerificationPass {
                         .mapToLong(query -> query.getTopic().getKeyCount())
                         .sum(),
                 sideOutputs.stream()
+                        .filter(comparison -> !comparison.isRepeated())
                         .mapToLong(comparison -> comparison.getLate().getMatchedCount())
                         .sum(),
                 sideOutputs.stream()
+                        .filter(comparison -> !comparison.isRepeated())
                         .mapToLong(comparison -> comparison.getRejected().getMatchedCount())
                         .sum(),
                 errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
@@ -176,6 +179,9 @@ final class VerificationPass {
                                 listTopics().stream().map(TopicComparison::explainOmission),
                                 sideOutputs.stream().map(SideOutputComparison::explainOmission))
                         .flatMap(Optional::stream)
+                        .toList(),
+                listTopics().stream()
+                        .flatMap(topic -> topic.explainUnreadRecords().stream())
                         .toList());
     }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCounts by query name, the number of committed rows that equal the reference
  * @param differences the first difference of each output that was found to have one
- * @param omissions a sentence for each part of the output that could not be compared
+ * @param omissions a sentence for each part of the output that the verification does not cover, such as that before a gap
+ * @param comparisonErrors a sentence for each part that it covers, but could not compare
  */
 public record VerificationReport(
         SortedMap<String, Long> rowCounts,
@@ -24,14 +25,17 @@ public record VerificationReport(
         long errorCount,
         VerificationOptions.@Nullable Sample sample,
         List<String> differences,
-        List<String> omissions) {
-    static VerificationReport createEmpty(VerificationOptions options, List<String> omissions) {
-        return new VerificationReport(new TreeMap<>(), 0, 0, 0, 0, options.sample(), List.of(), omissions);
+        List<String> omissions,
+        List<String> comparisonErrors) {
+    static VerificationReport createEmpty(
+            VerificationOptions options, List<String> omissions, List<String> comparisonErrors) {
+        return new VerificationReport(
+                new TreeMap<>(), 0, 0, 0, 0, options.sample(), List.of(), omissions, comparisonErrors);
     }
 
-    /** Returns true if there is no difference and at least one result row was compared. */
+    /** Returns true if there is no difference or comparison error, and at least one result row was compared. */
     public boolean isSuccess() {
-        return differences.isEmpty() && rowCount() > 0;
+        return differences.isEmpty() && comparisonErrors.isEmpty() && rowCount() > 0;
     }
 
     public long rowCount() {
@@ -58,6 +62,7 @@ public record VerificationReport(
                             sample.keyFraction() < 1 ? ", which omits error records" : ""));
         }
         omissions.forEach(text::add);
+        comparisonErrors.forEach(text::add);
         return text.add(formatVerdict()).toString();
     }
 
@@ -74,12 +79,18 @@ public record VerificationReport(
                 Stream.concat(differences.stream(), other.differences.stream()).toList(),
                 Stream.concat(omissions.stream(), other.omissions.stream())
                         .distinct()
+                        .toList(),
+                Stream.concat(comparisonErrors.stream(), other.comparisonErrors.stream())
+                        .distinct()
                         .toList());
     }
 
     private String formatVerdict() {
         if (!differences.isEmpty()) {
             return "FAILED: " + differences.getFirst();
+        }
+        if (!comparisonErrors.isEmpty()) {
+            return "FAILED: the output named above could not be compared; --query selects other queries.";
         }
         if (isSuccess() && !omissions.isEmpty()) {
             return "The compared output equals the reference. The output named above is not verified.";

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.Position;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.reference.StoredInput;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -223,6 +226,74 @@ class OutputVerifierTest {
 
         assertThat(report.differences()).isEmpty();
         assertThat(report.rowCount()).isEqualTo(16);
+    }
+
+    @Test
+    void failsIfASelectedQueryCannotBeCompared() {
+        commitOutput("9 10 11 12");
+        input.addQuery("lost", PRICES);
+        input.applyChange(new QueryFailure(
+                "bullpen.results.lost",
+                "its topic was deleted",
+                0,
+                input.getCatalog().queries().lastKey(),
+                /* topicDeleted= */ true,
+                List.of(Position.atTime(0)),
+                QueryEntry.NO_END,
+                new TreeMap<>(),
+                /* reported= */ false));
+
+        assertFailure(VerificationOptions.IN_MEMORY, "\"lost\" was not compared");
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY.withQueries(List.of("prices")))
+                        .isSuccess())
+                .isTrue();
+    }
+
+    @Test
+    void failsIfAnOpenTransactionHidesStoredOutput() {
+        commitOutput("9 10 11 12");
+        RecordStore store = new RecordStore() {
+            @Override
+            public List<OffsetRange> listOffsets(String topic) {
+                return topic.equals("bullpen.results.prices")
+                        ? List.of(new OffsetRange(0, 6), new OffsetRange(0, 0))
+                        : input.getStore().listOffsets(topic);
+            }
+
+            @Override
+            public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+                return input.getStore().fetchPages(requests, maxWaitMillis);
+            }
+        };
+
+        VerificationReport report = OutputVerifier.verifyRecords(
+                store, input.getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
+
+        assertThat(report.formatText()).contains("FAILED", "bullpen.results.prices", "open transaction");
+        assertThat(report.isSuccess()).isFalse();
+    }
+
+    @Test
+    void requiresSideRecordsThatOneJoinHasReadWhileAnotherIsStalled() {
+        input.getCatalog().queries().keySet().forEach(id -> input.applyChange(new CatalogChange.RemoveQuery(id)));
+        for (String table : List.of("halts", "quotes")) {
+            input.addStream(table);
+            input.addQuery(
+                    "with_" + table,
+                    "SELECT t.price AS p FROM trades t ASOF LEFT JOIN %s r ON t.symbol = r.symbol AND t.ts >= r.ts"
+                            .formatted(table));
+            for (int partition = 0; partition < 2; partition++) {
+                input.appendRecord(
+                        table, partition, null, StoredInput.formatTrade("A", 1, table.equals("halts") ? 200 : 5000));
+            }
+        }
+        commitRows("with_quotes", "9 10 11 12");
+        commitSideRecord("bullpen.rejected.trades");
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is missing");
+
+        commitSideRecord("bullpen.late.trades");
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY).formatText())
+                .contains("1 late, 1 rejected", "The committed output equals");
     }
 
     @Test
