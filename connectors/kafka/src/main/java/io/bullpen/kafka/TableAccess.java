@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * SQL administrator could send any secret of the host to a server of their own.
  *
  * @param entries null to allow everything
+ * @param allowsAnyAddress true if addresses need no entry
  */
-public record TableAccess(@Nullable List<String> entries) {
-    public static final TableAccess UNRESTRICTED = new TableAccess(null);
+public record TableAccess(@Nullable List<String> entries, boolean allowsAnyAddress) {
+    public static final TableAccess UNRESTRICTED = new TableAccess(null, true);
+    public static final TableAccess ONLY_ADDRESSES = new TableAccess(List.of(), true);
 
     private static final Pattern SINGLE_REFERENCE = Pattern.compile("\\$\\{(env:\\w+|file:[^:},]+:[\\w.-]+)}");
     private static final Pattern URL_FORMAT =
@@ -28,7 +30,7 @@ public record TableAccess(@Nullable List<String> entries) {
 
     /** Parses comma-separated entries. */
     public static TableAccess parseList(String list) {
-        return new TableAccess(splitList(list));
+        return new TableAccess(splitList(list), false);
     }
 
     /** Throws if {@code properties}, of a Kafka or registry client, name anything that is not allowed. */
@@ -51,16 +53,16 @@ public record TableAccess(@Nullable List<String> entries) {
     void checkUrl(String url) {
         Matcher parts = URL_FORMAT.matcher(url);
         if (!parts.matches()) {
-            checkEntry("URL", url);
+            checkAddress("URL", url);
             return;
         }
         String defaultPort = url.startsWith("https") ? ":443" : ":80";
-        checkEntry("address", parts.group("host") + Objects.requireNonNullElse(parts.group("port"), defaultPort));
+        checkAddress("address", parts.group("host") + Objects.requireNonNullElse(parts.group("port"), defaultPort));
     }
 
     private void checkValue(String name, String value) {
         if (name.equals("bootstrap.servers")) {
-            splitList(value).forEach(address -> checkEntry("address", address));
+            splitList(value).forEach(address -> checkAddress("address", address));
         } else if (name.endsWith(".url")) {
             checkUrl(value);
         } else if (name.endsWith(".location") || name.endsWith(".file")) {
@@ -80,6 +82,12 @@ public record TableAccess(@Nullable List<String> entries) {
         }
     }
 
+    private void checkAddress(String kind, String address) {
+        if (!allowsAnyAddress) {
+            checkEntry(kind, address);
+        }
+    }
+
     private void checkEntry(String kind, String name) {
         if (entries != null && !entries.contains(name)) {
             throw createRefusal(kind, name);
@@ -90,7 +98,8 @@ public record TableAccess(@Nullable List<String> entries) {
     private static LogException createRefusal(String kind, String name) {
         return new LogException(
                 LogException.Reason.UNAVAILABLE,
-                "tables may not use the %s \"%s\"; add it to --table-access of every node".formatted(kind, name),
+                "tables may not use the %s \"%s\"; add it to --table-access of every node, and of verify, audit and reference"
+                        .formatted(kind, name),
                 null);
     }
 

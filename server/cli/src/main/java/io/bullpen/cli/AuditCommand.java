@@ -3,6 +3,7 @@ package io.bullpen.cli;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.option.KafkaOptions;
+import io.bullpen.cli.option.TableAccessOption;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
@@ -29,6 +30,9 @@ final class AuditCommand implements Callable<Integer> {
     @Mixin
     private KafkaOptions kafka = new KafkaOptions();
 
+    @Mixin
+    private TableAccessOption tableAccess = new TableAccessOption();
+
     @Option(names = "--from", paramLabel = "TIME", description = "The first event time, such as 2027-01-08T14:30:00Z.")
     private @Nullable String startTime;
 
@@ -43,7 +47,7 @@ final class AuditCommand implements Callable<Integer> {
         if (period.startNanos() >= period.endNanos()) {
             throw new CommandException("--from %s must be before --to %s".formatted(startTime, endTime));
         }
-        try (LogService log = kafka.connectRoutingLog();
+        try (LogService log = kafka.connectRoutingLog(tableAccess);
                 LogRecordStore store = new LogRecordStore(log)) {
             Namespace namespace = kafka.getNamespace();
             AuditSnapshot snapshot = AuditSnapshot.readSnapshot(log, namespace, store.readCatalog(namespace))

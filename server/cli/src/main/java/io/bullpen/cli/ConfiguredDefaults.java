@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import io.bullpen.cli.common.Installation;
 import io.bullpen.cli.common.PropertiesFile;
+import io.bullpen.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,16 +65,12 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
         if (argument instanceof OptionSpec option && isOverriddenByFlag(option)) {
             return null;
         }
-        List<String> keys = listKeys(argument).stream()
-                .filter(key -> isApplicable(key, argument.command()))
-                .toList();
-        return keys.stream()
-                .flatMap(key -> findVariable(key).stream())
-                .findFirst()
-                .or(() -> keys.stream()
+        return findOptionVariable(argument)
+                .or(() -> streamApplicableKeys(argument)
                         .flatMap(key -> Stream.ofNullable(
                                 getFileSettings(argument.command()).get(key)))
-                        .findFirst())
+                        .findFirst()
+                        .filter(_ -> !(argument instanceof OptionSpec option && isOverriddenByVariable(option))))
                 .orElse(null);
     }
 
@@ -92,14 +91,36 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
 
     /** Returns true if a flag has selected a cluster, which a configured value of {@code option} could replace. */
     private static boolean isOverriddenByFlag(OptionSpec option) {
+        return isOverridden(option, name -> hasFlag(option.command(), name));
+    }
+
+    /** Returns true if a variable has selected a local cluster, which the file's value of {@code option} could replace. */
+    private boolean isOverriddenByVariable(OptionSpec option) {
+        return isOverridden(option, name -> name.equals("--data-dir") && selectsLocalCluster(option.command()));
+    }
+
+    /** The variable of {@code --data-dir} can also name a node's directory, as in the container image. That selects no cluster. */
+    private boolean selectsLocalCluster(CommandSpec command) {
+        Function<String, Optional<String>> variables =
+                name -> Optional.ofNullable(command.findOption(name)).flatMap(this::findOptionVariable);
+        return Stream.of("--kafka", "--url")
+                        .noneMatch(name ->
+                                hasFlag(command, name) || variables.apply(name).isPresent())
+                && variables
+                        .apply("--data-dir")
+                        .filter(directory -> new LocalCluster(Path.of(directory)).hasTopology())
+                        .isPresent();
+    }
+
+    /** {@code isSelected} tests the name of an option that selects a cluster. */
+    private static boolean isOverridden(OptionSpec option, Predicate<String> isSelected) {
         CommandSpec command = option.command();
         String name = option.longestName().replaceFirst("^-+", "");
         return switch (command.name()) {
             // A node's --data-dir only holds its files.
             case "broker", "coordinator", "worker" -> false;
-            case "start" -> (name.equals("kafka") || name.equals("prefix")) && hasFlag(command, "--data-dir");
-            default ->
-                CLUSTER_KEYS.contains(name) && hasFlag(command, name.equals("data-dir") ? "--url" : "--data-dir");
+            case "start" -> (name.equals("kafka") || name.equals("prefix")) && isSelected.test("--data-dir");
+            default -> CLUSTER_KEYS.contains(name) && isSelected.test(name.equals("data-dir") ? "--url" : "--data-dir");
         };
     }
 
@@ -114,6 +135,16 @@ final class ConfiguredDefaults implements IDefaultValueProvider {
             default ->
                 System.getProperty(Installation.LOCAL_NODE_PROPERTY) == null || !OPTIONAL_ACCESS_KEYS.contains(key);
         };
+    }
+
+    private static Stream<String> streamApplicableKeys(ArgSpec argument) {
+        return listKeys(argument).stream().filter(key -> isApplicable(key, argument.command()));
+    }
+
+    private Optional<String> findOptionVariable(ArgSpec argument) {
+        return streamApplicableKeys(argument)
+                .flatMap(key -> findVariable(key).stream())
+                .findFirst();
     }
 
     private Optional<String> findVariable(String key) {

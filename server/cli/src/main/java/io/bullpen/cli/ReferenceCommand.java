@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.option.KafkaOptions;
+import io.bullpen.cli.option.TableAccessOption;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.ExpectedRows;
 import io.bullpen.reference.store.LogRecordStore;
@@ -29,6 +30,9 @@ final class ReferenceCommand implements Callable<Integer> {
     @Mixin
     private KafkaOptions kafka = new KafkaOptions();
 
+    @Mixin
+    private TableAccessOption tableAccess = new TableAccessOption();
+
     @Option(
             names = "--query",
             paramLabel = "NAME",
@@ -38,7 +42,7 @@ final class ReferenceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (LogService log = kafka.connectRoutingLog()) {
+        try (LogService log = kafka.connectRoutingLog(tableAccess)) {
             for (String queryName : queryNames != null ? queryNames : listQueryNames(log)) {
                 command.commandLine().getErr().printf("%s: %,d rows%n", queryName, printRows(log, queryName));
             }

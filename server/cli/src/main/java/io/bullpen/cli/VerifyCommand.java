@@ -1,6 +1,7 @@
 package io.bullpen.cli;
 
 import io.bullpen.cli.option.KafkaOptions;
+import io.bullpen.cli.option.TableAccessOption;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -27,6 +28,9 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Mixin
     private KafkaOptions kafka = new KafkaOptions();
+
+    @Mixin
+    private TableAccessOption tableAccess = new TableAccessOption();
 
     @Option(names = "--query", paramLabel = "NAME", split = ",", description = "Compare only these queries.")
     private @Nullable List<String> queryNames;
@@ -57,7 +61,7 @@ final class VerifyCommand implements Callable<Integer> {
                     keyFraction,
                     Objects.requireNonNullElse(seed, new SplittableRandom().nextLong()));
         }
-        try (LogService log = kafka.connectRoutingLog()) {
+        try (LogService log = kafka.connectRoutingLog(tableAccess)) {
             VerificationReport report = OutputVerifier.verifyOutput(log, kafka.getNamespace(), options);
             command.commandLine().getOut().println(report.formatText());
             return report.isSuccess() ? 0 : 1;

@@ -76,6 +76,23 @@ class ConfiguredDefaultsTest {
     }
 
     @Test
+    void prefersLocalClusterOfVariableToClusterOfFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("bullpen.properties"), "kafka=real\nurl=real\nprefix=real");
+        Map<String, String> environment =
+                Map.of("BULLPEN_CONFIG", file.toString(), "BULLPEN_DATA_DIR", directory.toString());
+        // The container image sets the variable to a directory without a local cluster.
+        assertThat(parseOptions(environment, "sql")).contains("--url=real");
+
+        Files.writeString(directory.resolve("cluster.json"), "{}");
+
+        assertThat(List.of("sql", "generate", "verify", "audit"))
+                .allSatisfy(command ->
+                        assertThat(parseOptions(environment, command)).noneMatch(option -> option.endsWith("=real")));
+        assertThat(parseOptions(environment, "verify", "--kafka=flag")).contains("--prefix=real");
+        assertThat(parseOptions(environment, "worker")).contains("--kafka=real");
+    }
+
+    @Test
     void readsFirstKeyAfterByteOrderMark() throws IOException {
         Path file = Files.writeString(directory.resolve("bullpen.properties"), "\uFEFFprefix=staging\r\n");
         assertThat(parseOptions(Map.of(), "worker", "--config=" + file)).contains("--prefix=staging");

@@ -83,6 +83,10 @@ class SecuredClusterTest {
             softly.assertThat(CommandResult.runCommand("verify", "--kafka", kafka, "--kafka-timeout", "3s")
                             .errors())
                     .contains("cannot use Kafka");
+            Path clientFile = Files.writeString(directory.resolve("client.properties"), "request.timeout.ms=20000");
+            softly.assertThat(CommandResult.runOnCluster(cluster.directory(), "verify --kafka-config " + clientFile)
+                            .output())
+                    .contains("nothing to compare");
             softly.assertThat(PosixFilePermissions.toString(
                             Files.getPosixFilePermissions(cluster.directory().resolve("broker-1"))))
                     .isEqualTo("rwx------");
@@ -122,6 +126,7 @@ class SecuredClusterTest {
                 checkUsers();
                 checkUnknownNodeIsRefused(broker);
                 checkTableOnReadOnlyCluster(feed);
+                checkTableAccessOfCheckers(broker, feed);
                 checkChosenResultTopic(broker);
             } finally {
                 cluster.killNodes();
@@ -214,6 +219,17 @@ class SecuredClusterTest {
                         + readLog("worker-1"))
                 .contains(feed.getAddress())
                 .doesNotContain(SecuredBroker.PASSWORD);
+    }
+
+    private void checkTableAccessOfCheckers(SecuredBroker broker, SecuredBroker feed) throws Exception {
+        String options = " --prefix staging" + broker.formatOptions("engine");
+        for (String command : List.of("verify --query copied", "reference --query copied", "audit")) {
+            CommandResult.runCommand((command + options).split(" ")).assertFailure("may not use the file");
+        }
+        CommandResult.runCommand("verify --query copied --table-access %s,%s%s"
+                        .formatted(feed.getAddress(), directory.resolve("feed"), options)
+                        .split(" "))
+                .assertSuccess();
     }
 
     private void checkChosenResultTopic(SecuredBroker broker) throws Exception {

@@ -7,14 +7,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.Key;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -58,6 +62,7 @@ public final class Credentials {
             Certificate[] chain = readChain(directory.resolve(CERTIFICATE_FILE));
             PrivateKey key =
                     readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
+            checkKeyPair(chain[0].getPublicKey(), key);
             return new Credentials(directory, createTlsContext(chain, key), key);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -134,6 +139,29 @@ public final class Credentials {
         return URLEncoder.encode(directory.resolve(fileName).toString(), StandardCharsets.UTF_8)
                 .replace("+", "%20")
                 .replace("%2F", "/");
+    }
+
+    /** A key store accepts any key for a certificate, and every TLS handshake would then fail. */
+    private static void checkKeyPair(PublicKey publicKey, PrivateKey privateKey) throws GeneralSecurityException {
+        boolean matches = publicKey instanceof RSAKey publicRsa && privateKey instanceof RSAKey privateRsa
+                ? publicRsa.getModulus().equals(privateRsa.getModulus())
+                : verifiesSignatureOf(publicKey, privateKey);
+        if (!matches) {
+            throw new InvalidKeyException(
+                    "%s is not the key of the first certificate in %s".formatted(KEY_FILE, CERTIFICATE_FILE));
+        }
+    }
+
+    private static boolean verifiesSignatureOf(PublicKey publicKey, PrivateKey privateKey)
+            throws GeneralSecurityException {
+        String algorithm = publicKey.getAlgorithm();
+        Signature signature = Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : algorithm);
+        signature.initSign(privateKey);
+        signature.update(publicKey.getEncoded());
+        byte[] signed = signature.sign();
+        signature.initVerify(publicKey);
+        signature.update(publicKey.getEncoded());
+        return signature.verify(signed);
     }
 
     private static SSLContext createTlsContext(Certificate[] chain, PrivateKey key)

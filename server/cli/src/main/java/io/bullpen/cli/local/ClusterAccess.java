@@ -62,8 +62,12 @@ public record ClusterAccess(
     /** Returns the properties of {@code kafkaConfig}, with the login for secured bundled brokers. */
     Map<String, String> listBrokerLoginProperties() throws IOException {
         Map<String, String> properties = PropertiesFile.readProperties(kafkaConfig);
-        properties.putAll(new BrokerLogin(Objects.requireNonNull(readCredentials())).listClientProperties());
+        properties.putAll(deriveBrokerLogin());
         return properties;
+    }
+
+    Map<String, String> deriveBrokerLogin() throws IOException {
+        return new BrokerLogin(Objects.requireNonNull(readCredentials())).listClientProperties();
     }
 
     String formatSqlUrl(LocalNode coordinator) {

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -124,6 +125,17 @@ public final class LocalCluster {
     /** Returns the access of the latest start, with the login for bundled brokers that require one. */
     public ClusterAccess readAccess() throws IOException {
         return resolveAccess(readTopology());
+    }
+
+    /** Returns the Kafka client properties with which the bundled brokers admit a client, if they require a login. */
+    public Map<String, String> readBrokerLogin() throws IOException {
+        ClusterTopology topology = readTopology();
+        return topology.hasSecuredBrokers() ? topology.access().deriveBrokerLogin() : Map.of();
+    }
+
+    /** Returns true if a cluster has been started in this directory. */
+    public boolean hasTopology() {
+        return Files.exists(topologyFile);
     }
 
     private ClusterAccess resolveAccess(ClusterTopology topology) {

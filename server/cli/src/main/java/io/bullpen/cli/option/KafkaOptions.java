@@ -60,9 +60,10 @@ public final class KafkaOptions {
         return new Namespace(resolveAccess().prefix());
     }
 
-    /** Returns a log service that can read every table, including those on other Kafka clusters. */
-    public LogService connectRoutingLog() throws IOException, InterruptedException {
-        return connectLog().withRemoteTopics();
+    /** Returns a log service that can read every table, including those on other Kafka clusters, within {@code tableAccess}. */
+    public LogService connectRoutingLog(TableAccessOption tableAccess) throws IOException, InterruptedException {
+        return connectLog(tableAccess.resolveAccess(bootstrapServers == null ? resolveAccess() : null))
+                .withRemoteTopics();
     }
 
     /** Returns a log service whose brokers have answered. */
@@ -130,6 +131,9 @@ public final class KafkaOptions {
             ClientProperties.findNameError(name, properties::containsKey).ifPresent(message -> {
                 throw new CommandException(file + ": " + message);
             });
+        }
+        if (bootstrapServers == null && propertiesFile != null) {
+            properties.putAll(directory.openCluster().readBrokerLogin());
         }
         return properties;
     }
