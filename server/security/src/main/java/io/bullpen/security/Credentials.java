@@ -143,7 +143,7 @@ public final class Credentials {
 
     /** A key store accepts any key for a certificate, and every TLS handshake would then fail. */
     private static void checkKeyPair(PublicKey publicKey, PrivateKey privateKey) throws GeneralSecurityException {
-        boolean matches = publicKey instanceof RSAKey publicRsa && privateKey instanceof RSAKey privateRsa
+        boolean matches = (publicKey instanceof RSAKey publicRsa && privateKey instanceof RSAKey privateRsa)
                 ? publicRsa.getModulus().equals(privateRsa.getModulus())
                 : verifiesSignatureOf(publicKey, privateKey);
         if (!matches) {

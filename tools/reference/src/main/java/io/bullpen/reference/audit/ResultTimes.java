@@ -1,8 +1,8 @@
 package io.bullpen.reference.audit;
 
-import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.Column;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;

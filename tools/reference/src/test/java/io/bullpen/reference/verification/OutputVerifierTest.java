@@ -241,7 +241,8 @@ class OutputVerifierTest {
                 List.of(Position.atTime(0)),
                 QueryEntry.NO_END,
                 new TreeMap<>(),
-                /* reported= */ false));
+                /* reported= */ false,
+                /* followsDrop= */ false));
 
         assertFailure(VerificationOptions.IN_MEMORY, "\"lost\" was not compared");
         assertThat(verifyOutput(VerificationOptions.IN_MEMORY.withQueries(List.of("prices")))
