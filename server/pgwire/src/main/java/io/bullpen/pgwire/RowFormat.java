@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.value.WireType;
@@ -46,12 +47,19 @@ record RowFormat(List<Column> columns, FormatCodes formats, boolean usesTimestam
                 writeBinary(output, value, columns.get(index).type());
             } else {
                 writeText(output, value, columns.get(index).type());
-                if (getWireType(index) == WireType.TIMESTAMPTZ) {
-                    output.writeCharSequence("+00", StandardCharsets.UTF_8);
-                }
+            }
+            if (needsZoneSuffix(index)) {
+                output.writeCharSequence("+00", StandardCharsets.UTF_8);
             }
             output.setInt(start - Integer.BYTES, output.writerIndex() - start);
         }
+    }
+
+    /** A timestamp with nanoseconds has the type {@code text}, whose binary format is its text. */
+    private boolean needsZoneSuffix(int index) {
+        SqlType type = columns.get(index).type();
+        return usesTimestamptz && type.kind() == TypeKind.TIMESTAMP && !type.isDate()
+                && (!formats.isBinary(index) || getWireType(index) == WireType.TEXT);
     }
 
     private WireType getWireType(int index) {

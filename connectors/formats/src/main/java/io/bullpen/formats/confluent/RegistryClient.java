@@ -72,9 +72,9 @@ public final class RegistryClient {
     }
 
     /**
-     * Is {@link #resolveSchemas(Collection, int, long)}, but decides many {@code ids} by the registry's list of schemas, which also
-     * decides every ID far above the listed ones. A list that omits a schema of {@code stored}, or one of the lowest other {@code ids}
-     * that exists, is not used.
+     * Is {@link #resolveSchemas(Collection, int, long)}, but decides the IDs far above the registry's list of schemas without a
+     * request. Each lower one is requested, because access rules can hide a subject from that list. A list that omits a known schema
+     * is not used.
      */
     public CompletableFuture<SchemaHistory> resolveSchemas(
             SchemaHistory stored, Collection<Integer> ids, int partition, long endOffset) {
@@ -91,14 +91,9 @@ public final class RegistryClient {
             if (listed.isEmpty() || !listed.containsAll(stored.schemas().keySet())) {
                 return resolveSchemas(ids, partition, endOffset);
             }
-            List<Integer> probedIds = ids.stream()
-                    .filter(id -> !listed.contains(id))
-                    .sorted()
-                    .limit(MAX_CONCURRENT_LOOKUPS)
-                    .toList();
-            var range = new SchemaHistory.CheckedRange(
-                    partition, 0, endOffset, List.of(), SchemaListing.computeIdLimit(listed));
-            return collectLookups(ids, id -> listed.contains(id) || probedIds.contains(id), partition, endOffset)
+            int idLimit = SchemaListing.computeIdLimit(listed);
+            var range = new SchemaHistory.CheckedRange(partition, 0, endOffset, List.of(), idLimit);
+            return collectLookups(ids, id -> id < idLimit, partition, endOffset)
                     .thenCompose(found -> listed.containsAll(found.schemas().keySet())
                             ? CompletableFuture.completedFuture(
                                     SchemaHistory.ofLookups(found.schemas(), found.missingSchemas(), List.of(range)))

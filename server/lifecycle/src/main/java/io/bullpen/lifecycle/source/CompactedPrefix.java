@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Moves the start points of a new query past offsets that compaction has removed before its start time, as if retention had removed
- * them. A record with an earlier log timestamp than the start must follow them. Any other compacted offset fails the query.
+ * them. A record whose log timestamp is {@code 'max-future-skew'} before the start must follow them.
+ * Any other compacted offset fails the query.
  */
 public record CompactedPrefix(LogService log, Executor executor, Catalog catalog, StreamEntry stream, long nowNanos) {
     /** Compaction works from the oldest segment on, so a topic that shows none in its first bytes is not searched. */
@@ -29,14 +30,14 @@ public record CompactedPrefix(LogService log, Executor executor, Catalog catalog
     /** Returns {@code points}, which are by partition, with the compacted offsets before {@code startNanos} skipped. */
     public CompletableFuture<List<SourcePoint>> skipPrefix(
             List<SourcePoint> points, List<OffsetRange> retained, long startNanos) {
-        if (startNanos <= 0
-                || stream.table().maxFutureSkewNanos() == null
+        Long skewNanos = stream.table().maxFutureSkewNanos();
+        if (skewNanos == null || startNanos <= skewNanos
                 || points.size() != stream.partitionCount()) {
             return CompletableFuture.completedFuture(points);
         }
         return log.findOffsets(
                         stream.table().topic(),
-                        Collections.nCopies(points.size(), TimeUnit.NANOSECONDS.toMillis(startNanos)))
+                        Collections.nCopies(points.size(), TimeUnit.NANOSECONDS.toMillis(startNanos - skewNanos)))
                 .thenCompose(firstOffsets -> {
                     List<OffsetRange> prefixes = listRanges(
                             points,
@@ -89,7 +90,6 @@ public record CompactedPrefix(LogService log, Executor executor, Catalog catalog
                 });
     }
 
-    /** A remaining row that is ahead of its timestamp can lie after the start, and is not skipped. */
     private static SourcePoint movePoint(SourcePoint point, PartitionTail skipped, long startNanos) {
         SourcePoint moved = skipped.findStartPoint(startNanos);
         return new SourcePoint(

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CompactedStartTest extends ClusterFixture {
     private static final LogPartition PARTITION = new LogPartition("events", 0);
 
-    private final long startMillis = simulator.getEpochMillis() + 20_000;
+    private final long startMillis = simulator.getEpochMillis() + 80_000;
 
     CompactedStartTest() {
         log.ensureTopic("events", 2);
@@ -22,7 +22,7 @@ class CompactedStartTest extends ClusterFixture {
 
     @Test
     void readsEveryRowOfAStartAboveTheCompactedOffsets() {
-        runFeed(30_000);
+        runFeed(90_000);
         createQueryAfterCompacting(0, 1, 7, 150);
 
         assertThat(getProgress("totals").formatState()).isNotEqualTo("failed");
@@ -31,9 +31,9 @@ class CompactedStartTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {200, 250})
+    @ValueSource(ints = {200, 750, 800, 850})
     void failsIfACompactedRecordCanFollowTheStart(int offset) {
-        runFeed(30_000);
+        runFeed(90_000);
         createQueryAfterCompacting(0, offset);
 
         assertThat(getProgress("totals").formatState()).isEqualTo("failed");
@@ -41,10 +41,10 @@ class CompactedStartTest extends ClusterFixture {
 
     @Test
     void failsIfARowAfterTheStartPrecedesACompactedOffset() {
-        runFeed(1000);
+        runFeed(61_000);
         appendEvent(0, -25_000);
         runFeed(29_000);
-        createQueryAfterCompacting(0, 150);
+        createQueryAfterCompacting(0, 750);
 
         assertThat(getProgress("totals").formatState()).isEqualTo("failed");
     }

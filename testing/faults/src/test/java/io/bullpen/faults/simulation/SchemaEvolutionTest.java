@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,6 +126,19 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
+    void rejectsNoRecordOfAnUnlistedSchemaAboveManyUnknownIds() {
+        IntStream.range(0, 100).forEach(size -> registry.registerSchema("unused" + size, "{\"type\":\"fixed\",\"name\":\"f\",\"size\":" + size + "}"));
+        int secondId = registry.registerSchema("other", SCHEMA.formatted(QUANTITY_FIELD));
+        registry.filterListing(id -> id == firstId);
+        registry.hideIds(id -> id > firstId && id < secondId);
+        IntStream.rangeClosed(firstId + 1, secondId).forEach(id -> appendRecord(0, id, 5L));
+        runFeed(5000, firstId, null);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(secondId - firstId - 1);
+    }
+
+    @Test
     @ExpectedFailure(bug = "F54", message = "registry requests")
     void sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing() {
         registry.filterListing(_ -> false);
@@ -141,7 +155,7 @@ class SchemaEvolutionTest extends ClusterFixture {
         registry.hideIds(requestedIds::add);
 
         for (int index = 1; index <= 1000; index++) {
-            appendRecord(0, firstId + index, 5L);
+            appendRecord(0, 0x0e000000 + index, 5L);
         }
         runFeed(5000, firstId, null);
 
