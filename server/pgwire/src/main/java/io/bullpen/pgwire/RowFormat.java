@@ -1,8 +1,8 @@
 package io.bullpen.pgwire;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.ValueText;
 import io.netty.buffer.ByteBuf;
@@ -58,7 +58,9 @@ record RowFormat(List<Column> columns, FormatCodes formats, boolean usesTimestam
     /** A timestamp with nanoseconds has the type {@code text}, whose binary format is its text. */
     private boolean needsZoneSuffix(int index) {
         SqlType type = columns.get(index).type();
-        return usesTimestamptz && type.kind() == TypeKind.TIMESTAMP && !type.isDate()
+        return usesTimestamptz
+                && type.kind() == TypeKind.TIMESTAMP
+                && !type.isDate()
                 && (!formats.isBinary(index) || getWireType(index) == WireType.TEXT);
     }
 

@@ -216,12 +216,14 @@ class PreparedStatementTest {
         try (Connection zoned = leader.connect("prepareThreshold=1");
                 Connection utc = leader.connect("options=-c%20TimeZone=UTC")) {
             for (Object parameter : new Object[] {expected, utcTime}) {
-                PreparedStatement select = zoned.prepareStatement("SELECT ts FROM t WHERE ts = ?");
+                PreparedStatement select =
+                        zoned.prepareStatement("SELECT ts, CAST(ts AS TIMESTAMP(9)) FROM t WHERE ts = ?");
                 for (int execution = 0; execution < 3; execution++) {
                     select.setObject(1, parameter);
                     ResultSet rows = select.executeQuery();
                     assertThat(rows.next()).as("%s", parameter).isTrue();
                     assertThat(rows.getTimestamp(1)).isEqualTo(expected);
+                    assertThat(rows.getTimestamp(2)).isEqualTo(expected);
                 }
             }
             ResultSet rows = utc.createStatement().executeQuery("SELECT ts FROM t");

@@ -131,8 +131,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                         > StartPoints.findLastPointBefore(ownMarks, point.partition(), cutNanos)
                                 .offset())
                 .toList();
-        return loss.findExpiredEnds(retained, getNowNanos())
-                .thenCompose(expiredEnds -> loss.boundLostNanos(pointsAfterLoss, retained, expiredEnds, getNowNanos()))
+        return loss.boundLostNanos(pointsAfterLoss, retained, getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), null, points, lostNanos));
     }
 
@@ -160,7 +159,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 .withTiming(stream.timing())
                 .withSchemaHistory(stream.schemaHistory().withoutOffsets());
         return new SourceLoss(context.log(), context.executor(), replacement)
-                .boundLostNanos(points, retained, Map.of(), getNowNanos())
+                .boundLostNanos(points, retained, getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), replacement, points, lostNanos));
     }
 

@@ -31,8 +31,7 @@ public record CompactedPrefix(LogService log, Executor executor, Catalog catalog
     public CompletableFuture<List<SourcePoint>> skipPrefix(
             List<SourcePoint> points, List<OffsetRange> retained, long startNanos) {
         Long skewNanos = stream.table().maxFutureSkewNanos();
-        if (skewNanos == null || startNanos <= skewNanos
-                || points.size() != stream.partitionCount()) {
+        if (skewNanos == null || startNanos <= skewNanos || points.size() != stream.partitionCount()) {
             return CompletableFuture.completedFuture(points);
         }
         return log.findOffsets(

@@ -76,16 +76,21 @@ class GapEndTest extends ClusterFixture {
     }
 
     @Test
-    void resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry() {
+    void resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention() {
         log.useCreateTime("events");
         runAndStopNodes();
-        runFeed(300_000);
-        log.declareRetention("events", 240_000);
-        expireEvents(500);
-        long backlogMillis = eventTimesMillis.getLast() - 120_000;
+        runFeed(200_000);
+        long lostEndOffset = log.listOffsets("events").get(1).end();
+        for (int second = 0; second < 600; second++) {
+            long lateMillis = simulator.getEpochMillis() - 3_900_000 + 1000L * second;
+            ByteSlice row = ByteSlice.ofUtf8("{\"event_time\":%d}".formatted(lateMillis));
+            log.appendRecord(DAMAGED_PARTITION, lateMillis, null, row, Map.of());
+        }
+        runFeed(100_000);
+        log.declareRetention("events", 3_600_000);
+        simulator.awaitResult(client.deleteRecords(DAMAGED_PARTITION, lostEndOffset));
 
         assertResultsAreCompleteAfterGap();
-        assertThat(readResults("names")).contains("{\"name\":\"%d\"}".formatted(backlogMillis));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +127,9 @@ class SchemaEvolutionTest extends ClusterFixture {
 
     @Test
     void rejectsNoRecordOfAnUnlistedSchemaAboveManyUnknownIds() {
-        IntStream.range(0, 100).forEach(size -> registry.registerSchema("unused" + size, "{\"type\":\"fixed\",\"name\":\"f\",\"size\":" + size + "}"));
+        IntStream.range(0, 100)
+                .forEach(size -> registry.registerSchema(
+                        "unused" + size, "{\"type\":\"fixed\",\"name\":\"f\",\"size\":" + size + "}"));
         int secondId = registry.registerSchema("other", SCHEMA.formatted(QUANTITY_FIELD));
         registry.filterListing(id -> id == firstId);
         registry.hideIds(id -> id > firstId && id < secondId);
