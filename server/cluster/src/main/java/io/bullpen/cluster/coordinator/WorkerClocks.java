@@ -24,10 +24,14 @@ final class WorkerClocks {
         readingsByWorker.put(reply.worker().id(), new Reading(reply.epochMillis(), term.getElapsedMillis()));
     }
 
-    /** Returns the median of the clocks that were reported recently, or the later of the two in the middle. */
+    /** Returns the median of the clocks that were reported last, or the later of the two in the middle. */
     OptionalLong findMedianNanos() {
         long nowMillis = term.getElapsedMillis();
-        readingsByWorker.values().removeIf(reading -> nowMillis - reading.elapsedMillis() > MAX_AGE_MILLIS);
+        long latestMillis = readingsByWorker.values().stream()
+                .mapToLong(Reading::elapsedMillis)
+                .max()
+                .orElse(nowMillis);
+        readingsByWorker.values().removeIf(reading -> latestMillis - reading.elapsedMillis() > MAX_AGE_MILLIS);
         long[] timesMillis = readingsByWorker.values().stream()
                 .mapToLong(reading -> reading.epochMillis() + nowMillis - reading.elapsedMillis())
                 .sorted()

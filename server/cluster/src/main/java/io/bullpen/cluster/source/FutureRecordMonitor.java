@@ -4,6 +4,8 @@ import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -88,7 +90,8 @@ public final class FutureRecordMonitor {
         Catalog catalog = control.getCatalog();
         ClusterStatus status = control.getStatus();
         String table = stream.table().name();
-        if (!catalog.listDataflows(table).stream().allMatch(status::isRunning)) {
+        if (!catalog.listDataflows(table).stream()
+                .allMatch(dataflow -> status.isRunning(dataflow) || isUnstarted(dataflow))) {
             return List.of();
         }
         List<TaskStatus.PartitionStatus> readers = catalog.listDataflows(table).stream()
@@ -102,6 +105,15 @@ public final class FutureRecordMonitor {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns true if {@code dataflow} has neither a task nor a result, so that a bound can change nothing that it has done. */
+    private static boolean isUnstarted(DataflowEntry dataflow) {
+        Generation generation = dataflow.generation();
+        return generation == null
+                || (generation.active()
+                        && generation.tasks().isEmpty()
+                        && dataflow.computeEarliestCutNanos() <= dataflow.startNanos());
     }
 
     /** Lists the offsets first, so that they exist at every time that is read under the hold. */
@@ -142,7 +154,7 @@ public final class FutureRecordMonitor {
             return Long.MAX_VALUE;
         }
         ReadFrontier frontier = ReadFrontier.of(catalog, table, partition);
-        if (catalog.listDataflows(table).isEmpty()) {
+        if (catalog.listDataflows(table).stream().allMatch(FutureRecordMonitor::isUnstarted)) {
             return frontier.offset();
         }
         return readers.stream()

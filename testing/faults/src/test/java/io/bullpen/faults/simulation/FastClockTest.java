@@ -320,6 +320,22 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
+    void makesNoRecordLateIfTheFirstQueryWaitsForAWorker() {
+        startClusterWithoutQuery("off");
+        runFeed(3000);
+        cluster.getProcess("worker").kill();
+        runFeed(15_000);
+        appendFastEvent(80_000);
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runFeed(25_000);
+
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
     void makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime() {
         startClusterWithoutQuery("off");
         appendFastEvent(70_000);
