@@ -308,6 +308,10 @@ public final class Membership {
             streamUnreachable(failure)
                     .forEach(peer -> counts.merge(peer.heartbeat.worker().id(), 1, Integer::sum));
         });
+        // The two ends of one link tie, so earlier broken links count too.
+        members.values().stream()
+                .flatMap(member -> member.unlinkedPeers.stream())
+                .forEach(peer -> counts.computeIfPresent(peer.heartbeat.worker().id(), (_, count) -> count + 2));
         return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 
@@ -329,6 +333,11 @@ public final class Membership {
     void countLinkFailure(String workerId, SortedMap<String, NodeMessage.GenerationFailure> failures) {
         countFailure(workerId, 2);
         Member member = Objects.requireNonNull(members.get(workerId));
+        for (Member peer : members.values()) {
+            if (peer.unlinkedPeers.remove(member)) {
+                member.unlinkedPeers.add(peer);
+            }
+        }
         failures.forEach((reporter, failure) -> {
             if (reporter.equals(workerId)) {
                 streamUnreachable(failure).forEach(member.unlinkedPeers::add);

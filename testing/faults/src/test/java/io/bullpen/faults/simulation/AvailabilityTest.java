@@ -177,6 +177,25 @@ class AvailabilityTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void excludesOnlyTheWorkerThatReachesNoOther(int index) {
+        simulator.awaitResult(
+                cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '2', 'replicas' = '1')"));
+        simulator.runFor(20_000);
+        String isolated = listAssignedWorkers().stream().sorted().toList().get(index);
+        List<String> others =
+                WORKERS.stream().filter(name -> !name.equals(isolated)).toList();
+        for (String other : others) {
+            cluster.getNetwork().cutLink(isolated, other, FEED_MILLIS);
+            cluster.getNetwork().cutLink(other, isolated, FEED_MILLIS);
+        }
+
+        simulator.runFor(60_000);
+
+        assertThat(listAssignedWorkers()).hasSameElementsAs(others);
+    }
+
     @Test
     void usesBothWorkersOnceTheirLinkIsRepaired() {
         simulator.awaitResult(

@@ -320,6 +320,29 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
+    void neitherVerifiesNorAcceptsARecordWhoseArrivalBoundWasRemoved() {
+        startCluster("off");
+        runFeed(3000);
+        appendFastEvent(65_000);
+        runFeed(70_000);
+        ArrivalBound first = getCatalog().getStream("events").arrivalBounds().getFirst();
+        long nowNanos = simulator.getEpochMillis() * 1_000_000;
+        List<ArrivalBound> bounds = LongStream.range(100, 100 + ArrivalBounds.MAX_COUNT)
+                .mapToObj(offset ->
+                        new ArrivalBound(first.partition(), new OffsetRange(offset, offset + 1), nowNanos + offset))
+                .toList();
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds("events", bounds))));
+        assertThatThrownBy(this::assertOutputEqualsReference).hasMessageContaining("cannot repeat query \"totals\"");
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'fast'");
+        runFeed(10_000);
+
+        assertThat(countRecords("bullpen.results.history")).isZero();
+    }
+
+    @Test
     void makesNoRecordLateIfTheFirstQueryWaitsForAWorker() {
         startClusterWithoutQuery("off");
         runFeed(3000);
