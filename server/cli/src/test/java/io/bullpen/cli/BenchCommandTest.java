@@ -36,8 +36,10 @@ class BenchCommandTest {
         var cluster = new ProcessCluster(directory);
         try {
             cluster.startNodes(2);
-            assertEveryQueryVerified(cluster, "quotes --rate 11000 --duration 4s", 30);
-            assertEveryQueryVerified(cluster, "nexmark --rate 500 --duration 40s --start 2026-01-05T14:30:00Z", 15);
+            assertEveryQueryVerified(cluster, "nexmark --preload --rate 500 --duration 40s", 15);
+            JsonNode report = assertEveryQueryVerified(
+                    cluster, "quotes --rate 11000 --duration 4s --warm-up 0s --pause 1s:2s:quotes", 30);
+            assertThat(report.at("/latency/measured_queries").asInt()).isGreaterThan(20);
         } finally {
             cluster.killNodes();
         }
@@ -76,11 +78,13 @@ class BenchCommandTest {
                 .assertFailure("2 streams");
     }
 
-    private static void assertEveryQueryVerified(ProcessCluster cluster, String workloadAndOptions, int queryCount) {
+    private static JsonNode assertEveryQueryVerified(ProcessCluster cluster, String workloadAndOptions, int queryCount)
+            throws IOException {
         CommandResult result = CommandResult.runOnCluster(
-                cluster.directory(), "bench --preload --partitions 4 --workload ../../workloads/" + workloadAndOptions);
-        result.assertSuccess();
+                cluster.directory(), "bench --json --partitions 4 --workload ../../workloads/" + workloadAndOptions);
+        JsonNode report = new ObjectMapper().readTree(result.assertSuccess());
         assertThat(result.errors()).contains(queryCount + " queries (0 without rows)", "equals the reference");
+        return report;
     }
 
     private static CommandResult runBench(String options) {

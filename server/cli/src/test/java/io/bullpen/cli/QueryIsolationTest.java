@@ -1,5 +1,6 @@
 package io.bullpen.cli;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.LocalStatus;
@@ -59,6 +60,7 @@ class QueryIsolationTest {
         for (String table : TABLES) {
             awaitCommit(table, table + "_totals");
         }
+        checkpointAllRows("expired");
 
         killWorker();
         appendRows("expired");
@@ -69,10 +71,8 @@ class QueryIsolationTest {
         appendRows("healthy");
         cluster.runCommand("cluster start");
 
-        // Retention has removed both offsets, and timing decides which one the task reports.
         assertThat(awaitQuery("expired_totals", "|failed|"))
-                .containsPattern("offset (0|500) in partition 0 of topic \"expired\"")
-                .contains("retention");
+                .contains("offset 500 in partition 0 of topic \"expired\"", "retention");
         assertThat(awaitQuery("recreated_totals", "|failed|")).contains("topic \"recreated\"", "created again");
         awaitCommit("healthy", "healthy_totals");
 
@@ -149,14 +149,26 @@ class QueryIsolationTest {
                         TimeUnit.SECONDS.toNanos(getLastEventTime(table).getEpochSecond() - 1)));
     }
 
+    /** Waits for a checkpoint after the last row of {@code table}, so that a recovery first reads the next offset. */
+    private void checkpointAllRows(String table) throws IOException, InterruptedException {
+        String time = ValueText.formatTimestamp(TimeUnit.MILLISECONDS.toNanos(getLastEventTime(table).toEpochMilli() + 1));
+        cluster.runCommand("sql -c", "ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '%s'".formatted(table, time));
+        // The two occurrences are committed_time and checkpoint_time.
+        awaitRow("SHOW TASKS", line -> line.indexOf(time) < line.lastIndexOf(time));
+    }
+
     /** Returns the row of {@code query} in SHOW QUERIES once it contains {@code expectedText}. */
     private String awaitQuery(String query, String expectedText) throws IOException, InterruptedException {
+        return awaitRow("SHOW QUERIES", line -> line.startsWith(query + "|") && line.contains(expectedText));
+    }
+
+    private String awaitRow(String statement, Predicate<String> rowFilter) throws IOException, InterruptedException {
         while (true) {
-            Optional<String> row = cluster.startPsql("SHOW QUERIES")
+            Optional<String> row = cluster.startPsql(statement)
                     .awaitResult()
                     .assertSuccess()
                     .lines()
-                    .filter(line -> line.startsWith(query + "|") && line.contains(expectedText))
+                    .filter(rowFilter)
                     .findFirst();
             if (row.isPresent()) {
                 return row.get();

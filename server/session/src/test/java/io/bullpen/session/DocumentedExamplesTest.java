@@ -65,14 +65,26 @@ class DocumentedExamplesTest extends SessionFixture {
         assertThat(examples).hasSizeGreaterThan(5);
         for (SqlText example : examples) {
             execute("CREATE QUERY example_%d AS %s".formatted(examples.indexOf(example), example.text()));
-            // A condition on the time of day needs a time range.
-            String select =
-                    example.text().replace("WHERE DATE_FORMAT(", "WHERE trade_time > '1970-01-01' AND DATE_FORMAT(");
-            assertThat(queryRows(select + " LIMIT 1000000"))
+            assertThat(queryRows(example.text() + " LIMIT 1000000"))
                     .as(example.text())
                     .isNotEmpty()
                     .containsExactlyInAnyOrderElementsOf(computeExpectedRows(example));
         }
+    }
+
+    @Test
+    void filtersByTimeOfDayInAStandingQueryOrWithinATimeRange() throws InterruptedException {
+        appendTrades(new Random(1));
+        String query = """
+                SELECT SPLIT_PART(symbol, '.', 1) AS issuer, trade_time, TRUNC(price, 2) AS price FROM trades
+                WHERE DATE_FORMAT(trade_time, 'HH:mm') NOT BETWEEN '14:30' AND '20:59'
+                """;
+        execute("CREATE QUERY extended_hours AS " + query);
+
+        assertThatThrownBy(() -> queryRows(query + "LIMIT 1000000")).hasMessageContaining("no time range");
+        assertThat(queryRows(query + "AND trade_time > '1970-01-01' LIMIT 1000000"))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(computeExpectedRows(SqlText.of(query)));
     }
 
     private List<String> computeExpectedRows(SqlText query) {

@@ -73,7 +73,11 @@ class KeySplitChooserTest {
                         .share())
                 .isGreaterThan(0.4);
         assertThat(chooseSplits(200, "A", 0.08, current).getFirst().keys())
+                .hasSizeGreaterThan(50)
                 .hasSizeGreaterThan(current.getFirst().keys().size());
+        // A gain that is too small to begin a split does not end one, or sampling noise would alternate the two plans.
+        assertThat(chooseSplits(4, "A", 0.08, current)).isSameAs(current);
+        assertThat(chooseSplits(4, "A", 0.08, List.of())).isEmpty();
         assertThat(chooseSplits(2, "A", 0.02, current)).isEmpty();
     }
 

@@ -62,15 +62,10 @@ final class ResultTopicFaults {
         }
     }
 
-    /**
-     * Returns the queries to verify. A dropped query no longer has the record of its failure, and a query that wrote
-     * nothing after the deletion of its topic has not noticed it.
-     */
-    Catalog omitUnrecordedLosses(Catalog stored, Catalog withDroppedQueries) {
-        return withDroppedQueries.apply(withDroppedQueries.queries().values().stream()
-                .filter(entry -> stored.queries().containsKey(entry.query().id())
-                        ? deletedTopics.contains(entry.topic()) && !hasRecordedDeletion(stored, entry.topic())
-                        : affectedTopics.contains(entry.topic()))
+    /** Returns the queries to verify. A query that wrote nothing after the deletion of its topic has not noticed it. */
+    Catalog omitUnrecordedLosses(Catalog catalog) {
+        return catalog.apply(catalog.queries().values().stream()
+                .filter(entry -> deletedTopics.contains(entry.topic()) && !hasRecordedDeletion(catalog, entry.topic()))
                 .<CatalogChange>map(
                         entry -> new CatalogChange.RemoveQuery(entry.query().id()))
                 .toList());

@@ -1,5 +1,9 @@
 package io.bullpen.faults.simulation;
 
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.Future;
+import java.util.Optional;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -30,7 +34,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,6 +45,7 @@ public final class Scenario {
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int MAX_STREAM_PAUSE_MILLIS = 12_000;
+    private static final int MAX_LEADER_KILL_DELAY_MILLIS = 100;
     private static final int RETENTION_MILLIS = 40_000;
     private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
@@ -53,7 +57,7 @@ public final class Scenario {
     private final ResultTopicFaults topicFaults;
     private final StandbyFaults standbyFaults;
     private final CatalogMaintenance maintenance;
-    private final DroppedQueryVerifier droppedQueries = new DroppedQueryVerifier();
+    private final DroppedQueryVerifier droppedQueries;
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
     private final boolean hasSpareWorkers;
@@ -117,6 +121,7 @@ public final class Scenario {
                 .toList();
         client = new SimulatedClient(simulator, cluster, topics);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
+        droppedQueries = new DroppedQueryVerifier(topicFaults::omitUnrecordedLosses);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
     }
@@ -167,6 +172,9 @@ public final class Scenario {
         if (random.nextInt(4) == 0) {
             expireWaitingRecords();
         }
+        if (random.nextInt(4) == 0) {
+            simulator.schedule(random.nextInt(MAX_LEADER_KILL_DELAY_MILLIS), standbyFaults::killLeader);
+        }
         awaitSuccess(() -> client.advanceWatermark(60_000));
         VerificationReport report = awaitCompleteOutput();
         standbyFaults.checkStandbys();
@@ -198,7 +206,7 @@ public final class Scenario {
             // A query can still be catching up on a backlog, which is archived only if the retention is known.
             feeds.forEach(feed -> cluster.getLog().declareRetention(feed.getTopic(), RETENTION_MILLIS));
         }
-        // This awaits all earlier statements too, so no query starts after it.
+        // This awaits all earlier statements too. The reference would pass the expired records to a later query.
         awaitSuccess(() -> cluster.executeStatement("CREATE OR REPLACE FUNCTION unused(x BIGINT) RETURN x"));
         simulator.runFor(RETENTION_MILLIS);
         readCatalog()
@@ -328,9 +336,12 @@ public final class Scenario {
     private void awaitSuccess(Supplier<CompletableFuture<?>> request) {
         long deadlineMillis = simulator.getElapsedMillis() + RECOVERY_TIMEOUT_MILLIS;
         while (simulator.getElapsedMillis() < deadlineMillis) {
+            Optional<SimulatedProcess> leader = cluster.findLeaderProcess();
             CompletableFuture<?> statement = request.get();
-            if (simulator.runUntil(() -> statement.isDone() && !cluster.hasPendingStatements(), RECOVERY_TIMEOUT_MILLIS)
-                    && !statement.isCompletedExceptionally()) {
+            // A killed leader never answers, but a real client would see its connection close.
+            BooleanSupplier hasEnded = () -> leader.filter(SimulatedProcess::isAlive).isEmpty()
+                    || (statement.isDone() && !cluster.hasPendingStatements());
+            if (simulator.runUntil(hasEnded, RECOVERY_TIMEOUT_MILLIS) && statement.state() == Future.State.SUCCESS) {
                 return;
             }
             simulator.runFor(1000);
@@ -344,33 +355,16 @@ public final class Scenario {
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
             Catalog catalog = restoreExpiredHistory(readCatalog());
-            VerificationReport report = OutputVerifier.verifyRecords(
-                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
-                    topicFaults.omitUnrecordedLosses(catalog, client.restoreDroppedQueries(catalog)),
-                    Namespace.DEFAULT,
-                    VerificationOptions.IN_MEMORY);
-            List<String> differences =
-                    report.differences().isEmpty() ? verifyDropsWithNewInput(catalog) : report.differences();
-            if (differences.isEmpty()) {
+            VerificationReport report = droppedQueries.verifyOutput(
+                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), catalog, client.getDropsByName());
+            if (report.differences().isEmpty()) {
                 checkRecordCounts();
                 return report;
             }
             if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
-                throw new AssertionError(differences.getFirst());
+                throw new AssertionError(report.differences().getFirst());
             }
         }
-    }
-
-    private List<String> verifyDropsWithNewInput(Catalog catalog) {
-        List<String> differences = new ArrayList<>();
-        client.listDropsWithNewInput(catalog).forEach((name, versions) -> {
-            Catalog restored = topicFaults.omitUnrecordedLosses(catalog, catalog.apply(List.copyOf(versions)));
-            if (restored.queries().containsKey(versions.getFirst().query().id())) {
-                differences.addAll(droppedQueries.listDifferences(
-                        new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), restored, name));
-            }
-        });
-        return differences;
     }
 
     private Catalog restoreExpiredHistory(Catalog catalog) {

@@ -107,8 +107,8 @@ final class SimulatedClient {
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
 
-    /** The dropped queries whose topics remain. */
-    private final Map<String, Drop> dropsByName = new TreeMap<>();
+    /** For each dropped query whose topic remains, the catalog that recorded the drop. */
+    private final Map<String, Catalog> dropsByName = new TreeMap<>();
 
     private boolean stopped;
     private int queryCount;
@@ -117,23 +117,6 @@ final class SimulatedClient {
 
     /** The options of the last {@code ALTER TABLE ... SET}. It is empty unless that statement was acknowledged. */
     private Map<String, String> expectedOptions = Map.of();
-
-    /** The {@code versions} of a query, with the ends that its drop recorded in {@code catalog}. */
-    private record Drop(Catalog catalog, List<QueryEntry> versions) {
-        /** Returns true if a later partition accepts rows below the query's end, which the reference would pass to it. */
-        boolean hasNewInputIn(Catalog latest) {
-            return versions.stream()
-                    .anyMatch(entry -> entry.query().plan().getStreams().stream()
-                            .anyMatch(
-                                    table -> findLowestStartNanos(latest.getStream(table.name())) < entry.endNanos()));
-        }
-
-        private long findLowestStartNanos(StreamEntry latest) {
-            return IntStream.range(catalog.getStream(latest.table().name()).partitionCount(), latest.partitionCount())
-                    .mapToLong(partition -> latest.computeWatermark(new SourcePoint(partition, 0, Long.MIN_VALUE)))
-                    .reduce(Long.MAX_VALUE, Math::min);
-        }
-    }
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams) {
         this.simulator = simulator;
@@ -213,20 +196,8 @@ final class SimulatedClient {
                 () -> simulator.schedule(random.nextInt(1000, 2500), () -> dropQuery(name)));
     }
 
-    /** Returns {@code catalog} with the dropped queries that it has removed, so that their output is verified too. */
-    Catalog restoreDroppedQueries(Catalog catalog) {
-        return catalog.apply(dropsByName.values().stream()
-                .filter(drop -> !drop.hasNewInputIn(catalog))
-                .<CatalogChange>flatMap(drop -> drop.versions().stream())
-                .toList());
-    }
-
-    /** Returns, by name, the versions of the dropped queries that {@link #restoreDroppedQueries} omits. */
-    Map<String, List<QueryEntry>> listDropsWithNewInput(Catalog catalog) {
-        return dropsByName.entrySet().stream()
-                .filter(drop -> drop.getValue().hasNewInputIn(catalog))
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, drop -> drop.getValue().versions()));
+    Map<String, Catalog> getDropsByName() {
+        return dropsByName;
     }
 
     /** The new plan is equal to the first one, or needs the same state, other state or other operators. */
@@ -258,18 +229,7 @@ final class SimulatedClient {
         CompletableFuture<?> drop = cluster.executeStatement("DROP QUERY " + name);
         expectAnswer(drop, () -> {
             droppedQueries.add(name);
-            Catalog catalog = (Catalog) drop.join();
-            // A version can take its start points from its dataflow, which may be gone when the version is restored.
-            List<QueryEntry> versions = catalog.queries().values().stream()
-                    .filter(entry -> entry.query().name().equals(name))
-                    // The end of an abandoned rebuild is recorded only later.
-                    .filter(entry -> entry.hasOutput() || entry.hasRecordedEnd())
-                    .map(entry -> entry.withDataflow(entry.dataflowId(), catalog.listStartPoints(entry)))
-                    .toList();
-            // The history of a reference table is not kept for removed queries.
-            if (versions.stream().noneMatch(entry -> CatalogLookup.readsTable(entry, "names"))) {
-                dropsByName.put(name, new Drop(catalog, versions));
-            }
+            dropsByName.put(name, (Catalog) drop.join());
         });
     }
 

@@ -136,6 +136,10 @@ public final class SimulatedCluster {
         return findLeaderNode().map(CoordinatorNode::coordinator);
     }
 
+    Optional<SimulatedProcess> findLeaderProcess() {
+        return findLeaderName().map(this::getProcess);
+    }
+
     /** Returns true if the leader has yet to answer a statement. */
     boolean hasPendingStatements() {
         return findLeaderNode()
@@ -184,10 +188,14 @@ public final class SimulatedCluster {
     }
 
     private Optional<CoordinatorNode> findLeaderNode() {
+        return findLeaderName().map(coordinators::get);
+    }
+
+    private Optional<String> findLeaderName() {
         return coordinators.entrySet().stream()
                 .filter(entry -> getProcess(entry.getKey()).isAlive()
                         && entry.getValue().coordinator().isLeader())
-                .map(Map.Entry::getValue)
+                .map(Map.Entry::getKey)
                 .findFirst();
     }
 

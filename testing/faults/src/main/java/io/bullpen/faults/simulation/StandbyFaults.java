@@ -77,10 +77,14 @@ final class StandbyFaults {
         }
     }
 
-    /** Returns when the last scheduled fault has been injected. */
+    void killLeader() {
+        cluster.findLeader()
+                .map(leader -> leader.getCatalog().leader())
+                .ifPresent(leader -> killNode(leader.nodeId(), MAX_FAULT_MILLIS));
+    }
+
     void stopFaults() {
         remainingTakeoverFaults = 0;
-        simulator.runFor(MAX_TAKEOVER_FAULT_DELAY_MILLIS);
     }
 
     /** Checks that standbys write nothing, and that they catch up once the faults have ended. */
@@ -144,10 +148,7 @@ final class StandbyFaults {
     private void disturbTakeover(Generation successor) {
         switch (random.nextInt(4)) {
             case 0 -> killNode(successor.tasks().getLast().workerId(), MAX_FAULT_MILLIS);
-            case 1 ->
-                cluster.findLeader()
-                        .map(leader -> leader.getCatalog().leader())
-                        .ifPresent(leader -> killNode(leader.nodeId(), MAX_FAULT_MILLIS));
+            case 1 -> killLeader();
             case 2 -> client.changePlans();
             default -> client.issueStatement();
         }

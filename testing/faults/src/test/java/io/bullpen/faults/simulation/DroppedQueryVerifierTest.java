@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.lifecycle.schema.RowEdit;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -13,13 +15,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DroppedQueryVerifierTest extends ClusterFixture {
+    private final DroppedQueryVerifier verifier = new DroppedQueryVerifier(UnaryOperator.identity());
+
     @Test
     void comparesADroppedQueryWithoutALaterPartition() {
         startCluster("1h");
         runFeed(5000);
         Catalog dropped = (Catalog) simulator.awaitResult(cluster.executeStatement("DROP QUERY totals"));
-        DroppedQueryVerifier verifier = new DroppedQueryVerifier();
-        verifier.onCatalog(dropped);
         runFeed(5000);
         log.ensureTopic("events", 3);
         appendEvent(2, 8000);
@@ -36,9 +38,54 @@ class DroppedQueryVerifierTest extends ClusterFixture {
                 .singleElement()
                 .asString()
                 .contains("bullpen.results.totals", "k2");
-        assertThat(verifier.listDifferences(store, restored, "totals")).isEmpty();
+        assertComparesExactly("totals", dropped);
+    }
 
-        log.appendRecord(new LogPartition("bullpen.results.totals", 0), null, ByteSlice.ofUtf8("{}"), Map.of());
-        assertThat(verifier.listDifferences(store, restored, "totals")).hasSize(1);
+    @Test
+    void comparesADroppedJoinWithoutLaterReferenceRows() {
+        startClusterWithoutQuery("off");
+        execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, category VARCHAR)");
+        reloadNames("first");
+        execute("CREATE QUERY joined AS SELECT category FROM events JOIN names USING (name)");
+        runFeed(5000);
+        Catalog dropped = (Catalog) simulator.awaitResult(cluster.executeStatement("DROP QUERY joined"));
+        runFeed(5000);
+        reloadNames("second");
+
+        assertComparesExactly("joined", dropped);
+    }
+
+    @Test
+    void comparesAQueryThatFailsAfterItsDrop() {
+        startCluster("off");
+        var _ = new CatalogMaintenance(simulator, cluster, verifier::onCatalog);
+        execute("CREATE QUERY refused AS " + TOTALS);
+        runFeed(5000);
+        cluster.getProcess("worker").delayCommits("bullpen.output", 1500);
+        runFeed(500);
+        Catalog dropped = (Catalog) simulator.awaitResult(cluster.executeStatement("DROP QUERY refused"));
+        log.setWritable("bullpen.results.refused", false);
+        cluster.getProcess("worker").delayCommits("", 0);
+        assertThat(simulator.runUntil(() -> !getCatalog().failures().isEmpty(), 10_000)).isTrue();
+        log.setWritable("bullpen.results.refused", true);
+        runFeed(15_000);
+        simulator.runFor(3000);
+
+        assertComparesExactly("refused", dropped);
+    }
+
+    private void reloadNames(String category) {
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", category)));
+        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+    }
+
+    /** Requires that the output of query {@code name} passes, and that it fails with one more row. */
+    private void assertComparesExactly(String name, Catalog dropped) {
+        SimulatedStore store = new SimulatedStore(log);
+        assertThat(readResults(name)).isNotEmpty();
+        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped)).differences()).isEmpty();
+
+        log.appendRecord(new LogPartition("bullpen.results." + name, 0), null, ByteSlice.ofUtf8("{}"), Map.of());
+        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped)).differences()).hasSize(1);
     }
 }

@@ -10,11 +10,12 @@ class GrowthTest {
         GrowthBenchmark.Figures small = GrowthBenchmark.measureCluster(100);
         GrowthBenchmark.Figures large = GrowthBenchmark.measureCluster(200);
 
-        // The margin covers the rounding of the grid's side.
-        assertThat(large.messagesPerWorker()).isLessThan(small.messagesPerWorker() * 11 / 10);
-        assertThat(large.busiestWorkerMessages()).isLessThan(small.busiestWorkerMessages() * 11 / 10);
+        assertThat(large.messagesPerWorker()).isLessThan(small.messagesPerWorker());
+        assertThat(large.busiestWorkerMessages()).isLessThan(small.busiestWorkerMessages());
         assertThat(large.bytesPerWorker()).isLessThan(small.bytesPerWorker());
-        assertThat(large.linkCount()).isLessThan(30 * large.workerCount());
+        // A worker has links to its 18 or 27 neighbors in the grid, and one to and from the coordinator.
+        assertThat(small.linkCount()).isLessThanOrEqualTo((18 + 2) * small.workerCount());
+        assertThat(large.linkCount()).isLessThanOrEqualTo((27 + 2) * large.workerCount());
         assertThat(large.busiestWorkerLinks()).isLessThan(large.workerCount() / 3);
         assertThat(large.recoveryCatalogBytes()).isLessThan(small.recoveryCatalogBytes() * 3 / 2);
     }

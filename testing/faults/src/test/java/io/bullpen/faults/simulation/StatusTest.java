@@ -30,6 +30,10 @@ class StatusTest extends ClusterFixture {
 
     @Test
     void namesKafkaAndNeverAPartitionDuringAnOutage() {
+        // The reported duration counts from the last answer, so the outage begins 100 ms after one.
+        Coordinator coordinator = cluster.findLeader().orElseThrow();
+        assertThat(simulator.runUntil(() -> coordinator.getStatus().logSilenceMillis() == 0, 2000)).isTrue();
+        simulator.runFor(100);
         log.suspendRequests(10_000);
         for (int round = 0; round < 90; round++) {
             simulator.runFor(100);
@@ -37,9 +41,7 @@ class StatusTest extends ClusterFixture {
         }
 
         assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
-        assertReports("totals", "Kafka has not answered the coordinator for");
-        // The last answer is a lease renewal, up to 1 s before the outage.
-        assertThat(listProblems()).anyMatch(problem -> problem.matches(".* for (9|10) s;.*"));
+        assertReports("totals", "Kafka has not answered the coordinator for 9 s");
         runFeed(6000);
         assertThat(listProblems()).isEmpty();
     }

@@ -49,10 +49,15 @@ class TableOptionsTest extends ClusterFixture {
         long checkpointNanos = getCheckpointNanos();
 
         cluster.startWorker("added", 1);
-        runFeed(5000);
+        runFeed(3000);
+
+        assertThat(CatalogLookup.getDataflow(getCatalog(), getProgress("totals").entry()).listCopies()).anyMatch(copy -> copy.tasks().size() == 3);
+        assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);
+
+        // The new tasks take over after they have kept up for 2 s as a standby.
+        runFeed(1000);
 
         assertThat(getCatalog().listAssignedSlots()).hasSize(3);
-        assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);
         assertOutputEqualsReference();
     }
 

@@ -38,6 +38,7 @@ public final class PartitionClassifier {
     private final Queue<SourcePoint> advances = new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
     private final NavigableMap<Long, ArrivalBound> boundsByFirstOffset = new TreeMap<>();
     private long watermarkNanos = Long.MIN_VALUE;
+    private long newestRowNanos = Long.MIN_VALUE;
 
     /** {@code advances} and {@code bounds} may include those of other partitions. */
     public PartitionClassifier(
@@ -87,6 +88,7 @@ public final class PartitionClassifier {
         if (isInFuture(timeNanos, offset, timestampMillis) || timeNanos < watermarkNanos) {
             return false;
         }
+        newestRowNanos = Math.max(newestRowNanos, timeNanos);
         raiseWatermark(
                 Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), timestampMillis);
         return true;
@@ -170,6 +172,6 @@ public final class PartitionClassifier {
     }
 
     private RecordOutcome excludeRecord(CommittedRecord record, Reason reason) {
-        return new RecordOutcome.Excluded(reason, partition, record, watermarkNanos);
+        return new RecordOutcome.Excluded(reason, partition, record, watermarkNanos, newestRowNanos);
     }
 }

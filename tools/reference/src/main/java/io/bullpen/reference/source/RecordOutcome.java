@@ -16,8 +16,9 @@ public sealed interface RecordOutcome {
      * The record goes to a side output.
      *
      * @param watermarkNanos the partition watermark before the record, or {@code Long.MIN_VALUE} if there was none
+     * @param newestRowNanos the highest event time of the accepted rows before it in its partition, or {@code Long.MIN_VALUE}
      */
-    record Excluded(Reason reason, int partition, CommittedRecord record, long watermarkNanos)
+    record Excluded(Reason reason, int partition, CommittedRecord record, long watermarkNanos, long newestRowNanos)
             implements RecordOutcome {}
 
     /** Why a record is late or rejected. */

@@ -31,13 +31,15 @@ final class SideOutputComparison {
     private volatile boolean omitsRecords;
 
     /**
-     * A query reads from {@code startOffset} until the partition's watermark reaches {@code endNanos}.
+     * A query reads from {@code startOffset} until the partition's watermark reaches {@code endNanos}. The engine has chosen
+     * that offset, so the range begins earlier if a row at or after {@code entryNanos} precedes it.
      *
      * @param waitsForOtherStreams true if it reads no further than the watermark of its other streams requires
      */
-    private record ReadRange(long startOffset, long endNanos, boolean waitsForOtherStreams) {
+    private record ReadRange(long startOffset, long entryNanos, long endNanos, boolean waitsForOtherStreams) {
         boolean contains(RecordOutcome.Excluded excluded) {
-            return excluded.record().offset() >= startOffset && excluded.watermarkNanos() < endNanos;
+            return (excluded.record().offset() >= startOffset || excluded.newestRowNanos() >= entryNanos)
+                    && excluded.watermarkNanos() < endNanos;
         }
     }
 
@@ -77,7 +79,9 @@ final class SideOutputComparison {
                     long offset = entry.query().startNanos() == Long.MIN_VALUE
                             ? 0
                             : start.get().offset();
-                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entry.endNanos(), queryInputs.size() > 1));
+                    // A recorded gap exempts the records below firstOffset, whatever rows precede them.
+                    long entryNanos = firstOffset > 0 ? Long.MAX_VALUE : entry.getEntryNanos();
+                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entryNanos, entry.endNanos(), queryInputs.size() > 1));
                 }
             }
             requiredRanges.add(ranges);

@@ -1,0 +1,20 @@
+# K45: Several tests accept more than they once did
+
+- State: partly fixed
+- Test: `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest`
+- Found by: a reading of the history
+
+| Test | Old assertion on today's engine | Now |
+| --- | --- | --- |
+| `BenchCommandTest` | Passes, because a run no longer waits for the queries of another | Restored, with the paced feed, the pause and the latency |
+| `StatusTest` | Depends on the phase of the last answer | Exactly 9 s again. The outage begins at a fixed phase |
+| `QueryIsolationTest` | Depends on how far the checkpoint was | Exactly offset 500 again, after a checkpoint there |
+| `GrowthTest`, messages | Passes: 337 per worker against 391, and 584 against 646 for the busiest | Restored |
+| `GrowthTest`, 5 links per worker | Fails with 28.35. Each worker exchanges bundles with all its neighbors in the grid, as documented | The neighbors plus 2, for both sizes |
+| `KeySplitChooserTest`, over 50 keys | Passes with 128 | Restored |
+| `KeySplitChooserTest`, 8% on 4 tasks ends a split | Fails. A split begins at a gain of 10% and ends at none, by design | Asserts both sides of that hysteresis, and the end at 2% |
+| `TableOptionsTest`, 3 s | Fails. The new tasks exist after 1.1 s, but first keep up for 2 s as a standby | The tasks and the checkpoint within 3 s, and the takeover within 4 s instead of 5 |
+| `MergeDeferralTest` | The documented limit became 3 minutes | Unchanged. It still bounds the limit from both sides, within 10 s |
+| `DocumentedExamplesTest` | Fails. Since F33, a preview with a filter on the time of day is refused, with an upgrade step | Runs each example as written again. That example now computes a column, and its old form has a test of its own |
+
+**Open:** `QuotaInjector` allows 80% of the measured rate, where its first guess came to 46%.
