@@ -1,6 +1,5 @@
 package io.bullpen.cli;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.LocalStatus;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -151,7 +151,8 @@ class QueryIsolationTest {
 
     /** Waits for a checkpoint after the last row of {@code table}, so that a recovery first reads the next offset. */
     private void checkpointAllRows(String table) throws IOException, InterruptedException {
-        String time = ValueText.formatTimestamp(TimeUnit.MILLISECONDS.toNanos(getLastEventTime(table).toEpochMilli() + 1));
+        String time = ValueText.formatTimestamp(
+                TimeUnit.MILLISECONDS.toNanos(getLastEventTime(table).toEpochMilli() + 1));
         cluster.runCommand("sql -c", "ALTER TABLE %s ADVANCE WATERMARK TO TIMESTAMP '%s'".formatted(table, time));
         // The two occurrences are committed_time and checkpoint_time.
         awaitRow("SHOW TASKS", line -> line.indexOf(time) < line.lastIndexOf(time));

@@ -14,6 +14,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.source.ArchivedPrefix;
 import io.bullpen.lifecycle.source.CompactedPrefix;
 import io.bullpen.lifecycle.source.LatestStart;
 import io.bullpen.lifecycle.source.StartPoints;
@@ -225,13 +226,21 @@ final class QueryPlacement {
                             reportRemovedBounds(input.table(), startNanos);
                         }
                         pointCheck.accept(start);
-                        return new CompactedPrefix(
+                        long nowNanos = context.control().raiseToWorkerClock(context.getNowNanos());
+                        return new ArchivedPrefix(
                                         context.log(),
                                         context.executor(),
+                                        context.namespace(),
                                         context.catalog(),
                                         stream,
-                                        context.control().raiseToWorkerClock(context.getNowNanos()))
-                                .skipPrefix(start.points(), offsets, startNanos);
+                                        nowNanos)
+                                .raiseWatermarks(
+                                        start.points(),
+                                        offsets,
+                                        context.control().getStatus())
+                                .thenCompose(points -> new CompactedPrefix(
+                                                context.log(), context.executor(), context.catalog(), stream, nowNanos)
+                                        .skipPrefix(points, offsets, startNanos));
                     });
                 })
                 .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, List.of()));

@@ -87,6 +87,18 @@ final class TopicScanner {
             Visitor visitor) {
         LogReader reader =
                 log.openReader(log.isFetchQuotaExceeded() ? MAX_CONTENDED_THROTTLE_MILLIS : MAX_THROTTLE_MILLIS);
+        return scanRanges(log, reader, executor, stream, ranges, columns, visitor);
+    }
+
+    /** Scans likewise through {@code reader}, and closes it. */
+    static CompletableFuture<List<Long>> scanRanges(
+            LogService log,
+            LogReader reader,
+            Executor executor,
+            StreamEntry stream,
+            List<OffsetRange> ranges,
+            Vector[] columns,
+            Visitor visitor) {
         TopicScanner scanner =
                 new TopicScanner(stream, reader, log.getRegistryTransport(), executor, ranges, columns, visitor);
         scanner.fetchRemaining();

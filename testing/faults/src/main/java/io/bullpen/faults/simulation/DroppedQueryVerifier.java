@@ -1,31 +1,31 @@
 package io.bullpen.faults.simulation;
 
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import io.bullpen.reference.verification.VerificationReport;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import io.bullpen.catalog.StreamEntry;
-import io.bullpen.catalog.SourcePoint;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
+import io.bullpen.reference.verification.VerificationReport;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Verifies the output of a cluster together with that of the dropped queries, which its catalog has removed. */
 final class DroppedQueryVerifier {
@@ -41,17 +41,19 @@ final class DroppedQueryVerifier {
         /** Returns true if the reference would pass it rows of {@code latest} that were added after its removal. */
         boolean hasNewInputIn(Catalog latest) {
             return versions.stream()
-                    .anyMatch(entry -> !entry.query().plan().listReferenceTables().isEmpty()
-                            || entry.query().plan().getStreams().stream()
-                                    .anyMatch(table ->
-                                            findLowestStartNanos(latest.getStream(table.name())) < entry.endNanos()));
+                    .anyMatch(entry ->
+                            !entry.query().plan().listReferenceTables().isEmpty()
+                                    || entry.query().plan().getStreams().stream()
+                                            .anyMatch(table -> findLowestStartNanos(latest.getStream(table.name()))
+                                                    < entry.endNanos()));
         }
 
         Catalog restoreEntries(Catalog latest) {
             List<CatalogChange> changes = new ArrayList<>(versions);
             catalog.failures().stream()
                     .filter(failure -> latest.findFailure(failure.topic()).isEmpty())
-                    .filter(failure -> versions.stream().anyMatch(entry -> entry.topic().equals(failure.topic())))
+                    .filter(failure ->
+                            versions.stream().anyMatch(entry -> entry.topic().equals(failure.topic())))
                     .forEach(changes::add);
             return latest.apply(changes);
         }
@@ -86,7 +88,9 @@ final class DroppedQueryVerifier {
         }
         VerificationReport report = OutputVerifier.verifyRecords(
                 store, queryFilter.apply(restored), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
-        return Stream.concat(Stream.of(report), dropsWithNewInput.stream().flatMap(drop -> verifyWithOldInput(store, latest, drop).stream()))
+        return Stream.concat(
+                        Stream.of(report),
+                        dropsWithNewInput.stream().flatMap(drop -> verifyWithOldInput(store, latest, drop).stream()))
                 .filter(candidate -> !candidate.differences().isEmpty())
                 .findFirst()
                 .orElse(report);
@@ -102,10 +106,14 @@ final class DroppedQueryVerifier {
             QueryEntry entry = acknowledged.queries().get(id);
             // A failure after the drop adds versions that complete the output.
             if ((entry != null || id >= acknowledged.nextId())
-                    && Objects.requireNonNull(last.queries().get(id)).query().name().equals(name)) {
+                    && Objects.requireNonNull(last.queries().get(id))
+                            .query()
+                            .name()
+                            .equals(name)) {
                 newest = selectNewer(newest, last);
                 // The end of an abandoned rebuild is recorded after the drop, and a later failure moves an end back.
-                boolean isEndFinal = entry != null && (entry.hasOutput() || entry.hasRecordedEnd())
+                boolean isEndFinal = entry != null
+                        && (entry.hasOutput() || entry.hasRecordedEnd())
                         && last.findFailure(entry.topic()).equals(acknowledged.findFailure(entry.topic()));
                 Catalog source = isEndFinal ? acknowledged : last;
                 QueryEntry version = Objects.requireNonNull(source.queries().get(id));
@@ -129,7 +137,8 @@ final class DroppedQueryVerifier {
         if (!catalog.queries().containsKey(drop.versions().getFirst().query().id())) {
             return Optional.empty();
         }
-        List<CatalogChange> changes = new ArrayList<>(drop.catalog().references().values());
+        List<CatalogChange> changes =
+                new ArrayList<>(drop.catalog().references().values());
         Map<String, Integer> partitionCounts = new HashMap<>();
         drop.catalog().streams().forEach((table, stream) -> {
             changes.add(catalog.getStream(table).withPartitionCount(stream.partitionCount()));
@@ -137,10 +146,10 @@ final class DroppedQueryVerifier {
             partitionCounts.put(Namespace.DEFAULT.getRejectedPartition(table).topic(), stream.partitionCount());
         });
         return Optional.of(OutputVerifier.verifyRecords(
-                        new FilteredStore(store, partitionCounts),
-                        catalog.apply(changes),
-                        Namespace.DEFAULT,
-                        VerificationOptions.IN_MEMORY.withQueries(List.of(drop.name()))));
+                new FilteredStore(store, partitionCounts),
+                catalog.apply(changes),
+                Namespace.DEFAULT,
+                VerificationOptions.IN_MEMORY.withQueries(List.of(drop.name()))));
     }
 
     /** Shows only the records of the first source partitions in the side-output topics of {@code partitionCounts}. */

@@ -1,9 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.Future;
-import java.util.Optional;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -18,8 +14,6 @@ import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
-import io.bullpen.reference.verification.OutputVerifier;
-import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
@@ -31,9 +25,13 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -339,8 +337,9 @@ public final class Scenario {
             Optional<SimulatedProcess> leader = cluster.findLeaderProcess();
             CompletableFuture<?> statement = request.get();
             // A killed leader never answers, but a real client would see its connection close.
-            BooleanSupplier hasEnded = () -> leader.filter(SimulatedProcess::isAlive).isEmpty()
-                    || (statement.isDone() && !cluster.hasPendingStatements());
+            BooleanSupplier hasEnded =
+                    () -> leader.filter(SimulatedProcess::isAlive).isEmpty()
+                            || (statement.isDone() && !cluster.hasPendingStatements());
             if (simulator.runUntil(hasEnded, RECOVERY_TIMEOUT_MILLIS) && statement.state() == Future.State.SUCCESS) {
                 return;
             }
@@ -356,7 +355,9 @@ public final class Scenario {
             simulator.runFor(waitMillis);
             Catalog catalog = restoreExpiredHistory(readCatalog());
             VerificationReport report = droppedQueries.verifyOutput(
-                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true), catalog, client.getDropsByName());
+                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
+                    catalog,
+                    client.getDropsByName());
             if (report.differences().isEmpty()) {
                 checkRecordCounts();
                 return report;

@@ -1,15 +1,11 @@
 package io.bullpen.faults.simulation;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.SourcePoint;
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.adaptation.PlanAdapter;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
-import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.Strategy;

@@ -188,7 +188,7 @@ public final class SimulatedCluster {
     }
 
     private Optional<CoordinatorNode> findLeaderNode() {
-        return findLeaderName().map(coordinators::get);
+        return findLeaderName().map(name -> coordinators.get(name));
     }
 
     private Optional<String> findLeaderName() {

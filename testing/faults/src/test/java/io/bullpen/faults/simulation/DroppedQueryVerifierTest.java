@@ -1,17 +1,17 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.lifecycle.schema.RowEdit;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class DroppedQueryVerifierTest extends ClusterFixture {
@@ -66,7 +66,8 @@ class DroppedQueryVerifierTest extends ClusterFixture {
         Catalog dropped = (Catalog) simulator.awaitResult(cluster.executeStatement("DROP QUERY refused"));
         log.setWritable("bullpen.results.refused", false);
         cluster.getProcess("worker").delayCommits("", 0);
-        assertThat(simulator.runUntil(() -> !getCatalog().failures().isEmpty(), 10_000)).isTrue();
+        assertThat(simulator.runUntil(() -> !getCatalog().failures().isEmpty(), 10_000))
+                .isTrue();
         log.setWritable("bullpen.results.refused", true);
         runFeed(15_000);
         simulator.runFor(3000);
@@ -76,16 +77,21 @@ class DroppedQueryVerifierTest extends ClusterFixture {
 
     private void reloadNames(String category) {
         RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", category)));
-        simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
     }
 
     /** Requires that the output of query {@code name} passes, and that it fails with one more row. */
     private void assertComparesExactly(String name, Catalog dropped) {
         SimulatedStore store = new SimulatedStore(log);
         assertThat(readResults(name)).isNotEmpty();
-        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped)).differences()).isEmpty();
+        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped))
+                        .differences())
+                .isEmpty();
 
         log.appendRecord(new LogPartition("bullpen.results." + name, 0), null, ByteSlice.ofUtf8("{}"), Map.of());
-        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped)).differences()).hasSize(1);
+        assertThat(verifier.verifyOutput(store, getCatalog(), Map.of(name, dropped))
+                        .differences())
+                .hasSize(1);
     }
 }

@@ -1,15 +1,15 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.reference.verification.VerificationOptions;
-import io.bullpen.reference.verification.OutputVerifier;
-import io.bullpen.catalog.Namespace;
-import io.bullpen.lifecycle.lookup.CatalogLookup;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,7 +28,10 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         expireDuringCreation(delayMillis);
 
         assertThat(getProgress("history").formatState()).isEqualTo("failed");
-        assertThat(CatalogLookup.getDataflow(getCatalog(), getProgress("history").entry()).error()).contains("no longer available", "offset 0");
+        assertThat(CatalogLookup.getDataflow(
+                                getCatalog(), getProgress("history").entry())
+                        .error())
+                .contains("no longer available", "offset 0");
         assertThat(readResults("history")).isEmpty();
     }
 
@@ -39,18 +42,43 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         assertThat(readResults("history")).isEqualTo(readResults("totals"));
     }
 
+    @Test
+    void excludesARecordThatIsLateBecauseOfAnExpiredOne() {
+        startCluster("off");
+        runFeed(5000);
+        simulator.runFor(10_000);
+        appendEvent(0, 0);
+        simulator.runFor(40_000);
+        log.expireRecords("events");
+        appendEvent(0, "late", 45_000);
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(10_000);
+        simulator.runFor(3000);
+
+        assertThat(countRecords("bullpen.late.events")).isOne();
+        assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
+        assertQueryEqualsReference("history", new SimulatedStore(log));
+    }
+
     private void expireDuringCreation(int delayMillis) {
         startCluster("off");
         runFeed(5000);
         simulator.runFor(40_000);
         recordAfterDelay(List.of(new CatalogChange.TakeSnapshot()));
-        CompletableFuture<?> creation = cluster.executeStatement("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        CompletableFuture<?> creation =
+                cluster.executeStatement("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
         simulator.runFor(delayMillis);
         log.expireRecords("events");
         simulator.awaitResult(creation);
         runFeed(10_000);
         simulator.runFor(3000);
-        assertThat(OutputVerifier.verifyRecords(new SimulatedStore(log, /* includesExpired= */ true), getCatalog(), Namespace.DEFAULT,
-            VerificationOptions.IN_MEMORY.withQueries(List.of("totals"))).differences()).isEmpty();
+        assertQueryEqualsReference("totals", new SimulatedStore(log, /* includesExpired= */ true));
+    }
+
+    private void assertQueryEqualsReference(String name, SimulatedStore store) {
+        VerificationOptions options = VerificationOptions.IN_MEMORY.withQueries(List.of(name));
+        assertThat(OutputVerifier.verifyRecords(store, getCatalog(), Namespace.DEFAULT, options)
+                        .differences())
+                .isEmpty();
     }
 }

@@ -32,7 +32,8 @@ class StatusTest extends ClusterFixture {
     void namesKafkaAndNeverAPartitionDuringAnOutage() {
         // The reported duration counts from the last answer, so the outage begins 100 ms after one.
         Coordinator coordinator = cluster.findLeader().orElseThrow();
-        assertThat(simulator.runUntil(() -> coordinator.getStatus().logSilenceMillis() == 0, 2000)).isTrue();
+        assertThat(simulator.runUntil(() -> coordinator.getStatus().logSilenceMillis() == 0, 2000))
+                .isTrue();
         simulator.runFor(100);
         log.suspendRequests(10_000);
         for (int round = 0; round < 90; round++) {

@@ -51,7 +51,9 @@ class TableOptionsTest extends ClusterFixture {
         cluster.startWorker("added", 1);
         runFeed(3000);
 
-        assertThat(CatalogLookup.getDataflow(getCatalog(), getProgress("totals").entry()).listCopies()).anyMatch(copy -> copy.tasks().size() == 3);
+        assertThat(CatalogLookup.getDataflow(getCatalog(), getProgress("totals").entry())
+                        .listCopies())
+                .anyMatch(copy -> copy.tasks().size() == 3);
         assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);
 
         // The new tasks take over after they have kept up for 2 s as a standby.

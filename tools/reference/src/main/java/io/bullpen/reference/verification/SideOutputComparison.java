@@ -81,7 +81,8 @@ final class SideOutputComparison {
                             : start.get().offset();
                     // A recorded gap exempts the records below firstOffset, whatever rows precede them.
                     long entryNanos = firstOffset > 0 ? Long.MAX_VALUE : entry.getEntryNanos();
-                    ranges.add(new ReadRange(Math.max(offset, firstOffset), entryNanos, entry.endNanos(), queryInputs.size() > 1));
+                    ranges.add(new ReadRange(
+                            Math.max(offset, firstOffset), entryNanos, entry.endNanos(), queryInputs.size() > 1));
                 }
             }
             requiredRanges.add(ranges);

@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 class SideOutputComparisonTest {
     @Test
     void requiresARecordBelowTheStartPointThatFollowsARowOfTheQuery() {
-        assertThat(listDifferencesOfEmptyOutput(500)).singleElement().asString().contains("bullpen.late.trades", "is missing");
+        assertThat(listDifferencesOfEmptyOutput(500))
+                .singleElement()
+                .asString()
+                .contains("bullpen.late.trades", "is missing");
     }
 
     @Test
@@ -25,10 +28,16 @@ class SideOutputComparisonTest {
     private static List<String> listDifferencesOfEmptyOutput(long startMillis) {
         StoredInput input = new StoredInput();
         input.appendExample();
-        input.addQuery("filtered", "SELECT price FROM trades WHERE price > 1000", TimeUnit.MILLISECONDS.toNanos(startMillis), QueryEntry.NO_END);
+        input.addQuery(
+                "filtered",
+                "SELECT price FROM trades WHERE price > 1000",
+                TimeUnit.MILLISECONDS.toNanos(startMillis),
+                QueryEntry.NO_END);
         for (QueryEntry entry : input.getCatalog().queries().values()) {
             input.applyChange(entry.withDataflow(0, List.of(new SourcePoint(0, 3, 300_000_000))));
         }
-        return OutputVerifier.verifyRecords(input.getStore(), input.getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY).differences();
+        return OutputVerifier.verifyRecords(
+                        input.getStore(), input.getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
+                .differences();
     }
 }
