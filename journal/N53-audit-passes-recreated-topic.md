@@ -10,3 +10,5 @@ It now skips such a table. That is a failure while a dataflow reads the table, a
 `verify` and `reference` had the same mistake, and now fail with the cause.
 
 A topic that was truncated and filled again keeps its ID. Its audit still has only the warning about the failed dataflow if the counts happen to agree; that was read, not run.
+
+The script that showed the bug passes after the fix.

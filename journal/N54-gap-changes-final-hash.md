@@ -9,3 +9,5 @@ A range of 400 rows had none after the gap. The statement removes the earlier ve
 `ResultTimes` now also reads `SourceGap.removedWriters`. These have gained the schema ID and the interval of their output, and include the versions with unchanged
 columns, which a later replacement can make ambiguous. The cost is one list of columns per version in each gap of the catalog.
 A gap that 0.2.0 recorded has no such list, so its earlier columns remain unknown.
+
+The script that showed the bug passes after the fix.

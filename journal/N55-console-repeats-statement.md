@@ -11,3 +11,5 @@ second coordinator behind the same address. A repetition can also get a 401 or 5
 final only if the response repeats the token. Otherwise it says that the statements may have run. A resumed subscription needs no token. The cost is one round trip per run.
 
 `fidelity.js` shows the bug in Chromium. Its helper again requires an empty failure banner at the end of each test without waiting; only the test that restarts the coordinator waits for it.
+
+The script that showed the bug passes after the fix.

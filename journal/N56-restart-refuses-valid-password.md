@@ -10,3 +10,5 @@ The guard now answers 503, and counts no failed login, until the catalog has bee
 
 The 503 of a standby could name that standby as the leader: the catalog names a coordinator before its term begins and after it ends. `findVerifiedLeader` now excludes
 the node itself, and the console uses it as the SQL port does (`ForeignClusterTest.neverNamesItselfAsTheLeaderOfAStandby`).
+
+The script that showed the bug passes after the fix.

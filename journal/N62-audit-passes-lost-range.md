@@ -8,3 +8,5 @@ A regression of N20. A range ends only at a mark whose watermark has reached `--
 
 The audit now fails unless some audited record precedes `--to`. A record without rows counts at its watermark, or at the end of the last gap if there is none yet.
 Ending the range at start marks was rejected: a removed dataflow has none, and the same widening happens without a gap, for a range before the first query.
+
+The script that showed the bug passes after the fix.

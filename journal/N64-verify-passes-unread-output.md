@@ -10,3 +10,5 @@ Both are now comparison errors, which fail the verification (`OutputVerifierTest
 
 Other omissions are named and keep the status 0, because no compared query needs that output: rows before a recorded gap, queries created during the verification, side records from before
 the compared queries' input, and expired offsets of a topic that still has every required record. Needed input or output that has expired fails, as before.
+
+The script that showed the bug passes after the fix.

@@ -1,6 +1,7 @@
 package io.bullpen.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.PropertiesFile;
 import io.bullpen.console.HealthReport;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 /** Starts, inspects and stops the cluster of one data directory. All of its state is in that directory. */
 public final class LocalCluster {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String RELATIVE_PATH_PREFIX = "./";
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     /** How long started nodes run. */
@@ -41,9 +43,12 @@ public final class LocalCluster {
 
     /** Returns the topology of the latest start, if there was one. */
     public Optional<ClusterTopology> findTopology() throws IOException {
-        return Files.exists(topologyFile)
-                ? Optional.of(JSON.readValue(topologyFile.toFile(), ClusterTopology.class))
-                : Optional.empty();
+        if (!hasTopology()) {
+            return Optional.empty();
+        }
+        ObjectNode stored = JSON.readValue(topologyFile.toFile(), ObjectNode.class);
+        replacePathPrefix(stored, RELATIVE_PATH_PREFIX, directory.toUri().toString());
+        return Optional.of(JSON.treeToValue(stored, ClusterTopology.class));
     }
 
     /** Stops the nodes that {@code topology} no longer has, starts those that are not running, and waits for them. */
@@ -213,15 +218,27 @@ public final class LocalCluster {
                                 .formatted(directory)));
     }
 
-    private void writeTopology(ClusterTopology topology) throws IOException {
+    void writeTopology(ClusterTopology topology) throws IOException {
+        ObjectNode stored = JSON.valueToTree(topology);
+        replacePathPrefix(stored, directory.toUri().toString(), RELATIVE_PATH_PREFIX);
         Path temporaryFile = directory.resolve("cluster.json.new");
         Files.write(
                 temporaryFile,
-                JSON.writeValueAsBytes(topology),
+                JSON.writeValueAsBytes(stored),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, topologyFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** A path inside the data directory is stored as a relative URI, so that a copy of the directory uses its own files. */
+    private static void replacePathPrefix(ObjectNode topology, String oldPrefix, String newPrefix) {
+        for (String field : List.of("kafkaConfig", "credentialsDirectory")) {
+            String uri = topology.path("access").path(field).asText();
+            if (uri.startsWith(oldPrefix)) {
+                topology.withObjectProperty("access").put(field, newPrefix + uri.substring(oldPrefix.length()));
+            }
+        }
     }
 
     private FileChannel openLockFile() throws IOException {

@@ -61,6 +61,24 @@ final class SequenceMatcher {
         matchRecords(key, state);
     }
 
+    /** Requires each record that only some partitions omit, if {@code partitionsByKey} has its key in another one. */
+    void requireUnomittedRecords(Map<@Nullable String, Integer> partitionsByKey) {
+        keys.forEach((key, state) -> {
+            Integer partition = partitionsByKey.get(key);
+            for (int remainingCount = state.expected.size();
+                    partition != null && remainingCount > 0;
+                    remainingCount--) {
+                Expected record = state.expected.remove();
+                if (!record.omittingPartitions().isEmpty()
+                        && !record.omittingPartitions().contains(partition)) {
+                    record = new Expected(record.value(), true, Set.of());
+                    missingCount++;
+                }
+                state.expected.add(record);
+            }
+        });
+    }
+
     /** Discards the stored records of the keys that do not satisfy {@code keyFilter}. */
     void retainKeys(Predicate<@Nullable String> keyFilter) {
         for (String key : keys.keySet().stream().filter(keyFilter.negate()).toList()) {

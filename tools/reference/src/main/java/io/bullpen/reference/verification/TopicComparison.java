@@ -144,6 +144,11 @@ final class TopicComparison {
                 return;
             }
         }
+        // Only the committed records show the partition of a key.
+        if (context.options().complete()) {
+            matcher.requireUnomittedRecords(partitionsByKey);
+            awaitAllRecords();
+        }
     }
 
     private void awaitRecords(int maxMissingCount) {

@@ -251,6 +251,28 @@ class OutputVerifierTest {
     }
 
     @Test
+    void requiresTheRowsThatOnlyAnotherPartitionHadBeforeADeletion() {
+        // Partition 1 of the deleted topic had all rows, and partition 0 had none.
+        List<Position> positions = List.of(Position.atTime(0), Position.atTime(0), Position.atTime(900_000_000));
+        input.applyChange(new QueryFailure(
+                "bullpen.results.prices",
+                "its topic was deleted",
+                0,
+                0,
+                /* topicDeleted= */ true,
+                positions,
+                QueryEntry.NO_END,
+                new TreeMap<>(),
+                /* reported= */ false,
+                /* followsDrop= */ false));
+        commitOutput("9 10 11");
+        assertFailure(VerificationOptions.IN_MEMORY, "is missing", formatRow("12"));
+
+        commitRows("prices", "12");
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY).isSuccess()).isTrue();
+    }
+
+    @Test
     void failsIfAnOpenTransactionHidesStoredOutput() {
         commitOutput("9 10 11 12");
         RecordStore store = new RecordStore() {
