@@ -35,6 +35,8 @@ record ReleaseFixture(
         List<InputRecord> laterInput,
         List<String> finalStatements,
         SortedMap<String, String> expectedOutput) {
+    static final String AVRO_TOPIC = "quotes";
+
     private static final Json JSON = new Json();
 
     record Topic(String name, String id, List<Partition> partitions) {}
@@ -44,9 +46,11 @@ record ReleaseFixture(
     /** {@code key} and {@code value} have one character per byte. */
     record StoredRecord(long offset, long timestampMillis, String key, String value) {}
 
+    /** {@code value} is text, except in {@link #AVRO_TOPIC}, where it has one character per byte. */
     record InputRecord(String topic, int partition, long timestampMillis, String value) {
         void appendTo(SimulatedLog log) {
-            log.appendRecord(new LogPartition(topic, partition), null, ByteSlice.ofUtf8(value), Map.of());
+            ByteSlice bytes = topic.equals(AVRO_TOPIC) ? toBytes(value) : ByteSlice.ofUtf8(value);
+            log.appendRecord(new LogPartition(topic, partition), null, bytes, Map.of());
         }
     }
 
@@ -55,6 +59,18 @@ record ReleaseFixture(
                 new GZIPInputStream(ReleaseFixture.class.getResourceAsStream("/releases/" + name + ".json.gz"))) {
             return JSON.decodeValue(ByteSlice.of(input.readAllBytes()), ReleaseFixture.class);
         }
+    }
+
+    /** Returns this fixture as it would be if retention had removed all records of the topics {@code names}. */
+    ReleaseFixture expireRecords(List<String> names) {
+        List<Topic> retained = topics.stream()
+                .map(topic -> names.contains(topic.name())
+                        ? new Topic(topic.name(), topic.id(), topic.partitions().stream()
+                                .map(partition -> new Partition(partition.endOffset(), partition.endOffset(), List.of()))
+                                .toList())
+                        : topic)
+                .toList();
+        return new ReleaseFixture(retained, restartMillis, laterInput, finalStatements, expectedOutput);
     }
 
     void writeFile(Path file) throws IOException {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -24,7 +25,12 @@ import io.bullpen.simulation.Simulator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +45,8 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
 
 /** A simulated cluster with a feed, from which {@link ReleaseScenarios} records one {@link ReleaseFixture}. */
 final class ReleaseRecorder {
@@ -46,6 +54,13 @@ final class ReleaseRecorder {
     static final String COLUMNS = """
             name VARCHAR, venue VARCHAR, note VARCHAR, flag BOOLEAN, small INT, big BIGINT, ratio DOUBLE,
             price DECIMAL(18, 4), wide DECIMAL(34, 10), seen TIMESTAMP(9)""";
+
+    /** Has another order than {@link #COLUMNS}, lacks some of them, and has a field without a column. */
+    private static final String AVRO_SCHEMA = """
+            {"type":"record","name":"Quote","fields":[
+             {"name":"ts","type":{"type":"long","logicalType":"timestamp-millis"}},{"name":"unused","type":"string"},
+             {"name":"price","type":{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}},
+             {"name":"small","type":["null","int"]},{"name":"big","type":"long"},{"name":"name","type":"string"}]}""";
 
     private static final SessionUser USER = SessionUser.ofTrusted("simulation");
     private static final int DOWNTIME_MILLIS = 16_000;
@@ -59,6 +74,8 @@ final class ReleaseRecorder {
     private final RandomGenerator random = new SplittableRandom(2);
     private final List<StreamTable> streams = new ArrayList<>();
     private long eventTimeLagMillis;
+    private int avroSchemaId;
+    private LogPartition silentPartition;
 
     ReleaseRecorder(int taskCount, int recordsPerSecond) {
         this.taskCount = taskCount;
@@ -113,6 +130,20 @@ final class ReleaseRecorder {
         streams.add(getCatalog().getStream(name).table());
     }
 
+    /** Creates a stream in the format {@code avro-confluent}. A fixture has no registry, only the catalog's copy of the schema. */
+    void createAvroStream() {
+        avroSchemaId = log.getRegistry().registerSchema(ReleaseFixture.AVRO_TOPIC + "-value", AVRO_SCHEMA);
+        createTable(ReleaseFixture.AVRO_TOPIC, "'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost'");
+        streams.add(getCatalog().getStream(ReleaseFixture.AVRO_TOPIC).table());
+    }
+
+    /** Runs the feed without the records of {@code partition}, which holds the watermark. */
+    void runFeedWithout(LogPartition partition, int durationMillis) {
+        silentPartition = partition;
+        runFeed(durationMillis);
+        silentPartition = null;
+    }
+
     void editRows(String table, RowEdit edit) {
         simulator.awaitResult(cluster.editCatalog(editor -> editor.editRows(table, _ -> edit, USER, _ -> {})));
     }
@@ -138,8 +169,11 @@ final class ReleaseRecorder {
             }
             for (StreamTable stream : streams) {
                 if (random.nextInt(1000) < recordsPerSecond) {
-                    records.add(drawRecord(stream));
-                    records.getLast().appendTo(log);
+                    ReleaseFixture.InputRecord record = drawRecord(stream);
+                    if (!new LogPartition(record.topic(), record.partition()).equals(silentPartition)) {
+                        records.add(record);
+                        record.appendTo(log);
+                    }
                 }
             }
             simulator.runFor(1);
@@ -202,18 +236,20 @@ final class ReleaseRecorder {
                     namespace.getRejectedPartition(table).topic()));
         }
         catalog.queries().values().forEach(query -> names.add(query.topic()));
-        IntStream.range(0, catalog.nextId()).forEach(id -> names.add(namespace.getCheckpointTopic(id)));
+        IntStream.range(0, catalog.nextId()).forEach(id -> names.addAll(List.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id))));
         Map<LogPartition, Long> replayOffsets = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             boolean suspended =
                     catalog.listQueries(dataflow.id()).stream().anyMatch(query -> query.suspension() != null);
             Generation.Recovery recovery = simulator.awaitResult(PositionLog.readRecovery(
                     client, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of()));
-            for (SourcePoint point : recovery.checkpoint().replayPoints()) {
-                replayOffsets.merge(
-                        new LogPartition(dataflow.table(), point.partition()),
+            for (DataflowInput input : dataflow.listInputs()) {
+                for (SourcePoint point : input.selectPoints(recovery.checkpoint().replayPoints())) {
+                    replayOffsets.merge(
+                        new LogPartition(input.table(), point.partition()),
                         suspended ? 0 : point.offset(),
                         Math::min);
+                }
             }
         }
         return names.stream()
@@ -257,12 +293,36 @@ final class ReleaseRecorder {
                                 .multiply(BigDecimal.valueOf(source.nextInt()))),
                         drawValue(source -> source.nextLong(1L << 60)),
                         timeMillis / 10 * 10);
+        if (stream.topic().equals(ReleaseFixture.AVRO_TOPIC)) {
+            value = drawAvroValue(name, timeMillis / 10 * 10);
+        }
         byte[] key = name.getBytes(StandardCharsets.UTF_8);
         int partition = stream.partitioning() == null
                 ? random.nextInt(log.listOffsets(stream.topic()).size())
                 : stream.partitioning().computePartition(key, 0, key.length);
         return new ReleaseFixture.InputRecord(
                 stream.topic(), partition, simulator.getEpochMillis(), random.nextInt(100) == 0 ? "{" : value);
+    }
+
+    private String drawAvroValue(String name, long timeMillis) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Encoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
+        try {
+            encoder.writeFixed(ByteBuffer.allocate(5).putInt(1, avroSchemaId).array());
+            encoder.writeLong(timeMillis);
+            encoder.writeString("é€x");
+            encoder.writeBytes(BigInteger.valueOf(random.nextInt(1, 50_000)).toByteArray());
+            boolean hasSmall = random.nextInt(12) > 0;
+            encoder.writeIndex(hasSmall ? 1 : 0);
+            if (hasSmall) {
+                encoder.writeInt(random.nextInt(-20, 100));
+            }
+            encoder.writeLong(random.nextLong() >> 20);
+            encoder.writeString(name);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return bytes.toString(StandardCharsets.ISO_8859_1);
     }
 
     /** Returns NULL, a random value or, most often, one of eight fixed values, so that every column can be a key. */

@@ -3,6 +3,7 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.PlanEntry;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.plan.physical.Strategy;
 import java.io.IOException;
@@ -32,6 +33,10 @@ final class ReleaseScenarios {
                 ReleaseScenarios::recordPartitionedSources,
                 "plan-changes",
                 ReleaseScenarios::recordPlanChanges,
+                "joins",
+                () -> startJoins().recordFixture(4000),
+                "archive",
+                ReleaseScenarios::recordArchive,
                 "complete-merge",
                 () -> recordLifecycle(/* mergePending= */ false),
                 "pending-merge",
@@ -110,6 +115,44 @@ final class ReleaseScenarios {
         new ReleaseQueries(recorder, "crc32", "crc32").createWindows("name", "key");
         recorder.runFeed(8500);
         return recorder.recordFixture(3000);
+    }
+
+    /** Runs every kind of stream join and a union over a JSON stream and an Avro stream, and queries on each alone. */
+    private static ReleaseRecorder startJoins() {
+        ReleaseRecorder recorder = new ReleaseRecorder(3, 40);
+        ReleaseQueries events = createEvents(recorder);
+        recorder.createAvroStream();
+        String pairs = "SELECT e.name, e.ts, e.big, q.ts AS quote_time, q.price, q.small FROM events e %s JOIN quotes q ON e.name = q.name AND %s";
+        String interval = "q.ts BETWEEN e.ts - INTERVAL '3' SECOND AND e.ts + INTERVAL '3' SECOND AND q.small > 80";
+        String windows = """
+                (SELECT name, window_start, window_end, COUNT(*) AS row_count, SUM(price) AS total
+                FROM %s GROUP BY name, window_start, window_end)""";
+        String tumble = windows.formatted("TUMBLE(TABLE %s, DESCRIPTOR(ts), INTERVAL '7' SECOND)");
+        SortedMap<String, String> queries = new TreeMap<>();
+        queries.put("event_totals", events.formatRunningTotals());
+        queries.put("quote_totals", new ReleaseQueries(recorder, "quotes", "quotes").formatRunningTotals());
+        queries.put("quote_sessions", "SELECT * FROM " + windows.formatted("SESSION(TABLE quotes PARTITION BY name, DESCRIPTOR(ts), INTERVAL '1' SECOND)"));
+        queries.put("asof_unbounded", pairs.formatted("ASOF", "e.ts >= q.ts AND q.small > 90"));
+        queries.put("asof_tolerance", pairs.formatted("ASOF LEFT", "e.ts - INTERVAL '3' SECOND >= q.ts TOLERANCE INTERVAL '1' SECOND"));
+        queries.put("asof_delayed", pairs.formatted("ASOF LEFT", "e.ts + INTERVAL '4' SECOND >= q.ts"));
+        queries.put("interval_inner", pairs.formatted("", interval));
+        queries.put("interval_left", pairs.formatted("LEFT", interval));
+        queries.put("window_join", "SELECT e.*, q.total AS quoted FROM %s e JOIN %s q USING (name, window_start, window_end)"
+                .formatted(tumble.formatted("events"), tumble.formatted("quotes")));
+        queries.put("union_totals", """
+                SELECT name, ts, SUM(price) OVER (PARTITION BY name ORDER BY ts ROWS UNBOUNDED PRECEDING) AS total
+                FROM (SELECT name, ts, price FROM events UNION ALL SELECT name, ts, price FROM quotes)""");
+        queries.forEach((name, sql) -> recorder.execute("CREATE QUERY " + name + " AS " + sql));
+        recorder.runFeed(9500);
+        return recorder;
+    }
+
+    /** A silent partition holds the joins, and the records that wait for it remain only in the archives. */
+    private static ReleaseFixture recordArchive() {
+        ReleaseRecorder recorder = startJoins();
+        recorder.runFeedWithout(new LogPartition("quotes", 0), 8000);
+        recorder.simulator.runFor(20_000);
+        return recorder.recordFixture(4000).expireRecords(List.of("events", "quotes"));
     }
 
     /** The frequent keys are split by time, and the HOP windows have switched their strategy. */

@@ -68,6 +68,10 @@ class UpgradeTest extends ClusterFixture {
         "9980c942/input-rules, 2, false",
         "9980c942/partitioned, 3, false",
         "9980c942/plan-changes, 5, false",
+        "9980c942/joins, 3, false",
+        "9980c942/joins, 4, true",
+        "9980c942/archive, 3, false",
+        "9980c942/archive, 1, true",
         "9980c942/complete-merge, 3, false",
         "9980c942/pending-merge, 2, true"
     })
@@ -110,6 +114,8 @@ class UpgradeTest extends ClusterFixture {
                 "9980c942/sharing",
                 "9980c942/partitioned",
                 "9980c942/plan-changes",
+                "9980c942/joins",
+                "9980c942/archive",
                 "9980c942/complete-merge"
             })
     void preservesEveryStoredField(String name) throws IOException {
