@@ -12,6 +12,13 @@ The first attempt also counted a canceled read, and failed `ClientDriversTest.se
 
 A drop and its history entry are now one transaction, also for a dataflow's last query. `DataflowMergeTest.leavesNoHiddenQueryIfTheLeaderFailsDuringAPurge` checks that after each transaction.
 
+The list of failed workers was only in the leader's memory. It is now in the catalog (`StatusTest.namesFailedWorkerAfterAChangeOfLeader`). That costs a transaction when
+an idle worker fails or a worker returns, and a restart of the coordinator no longer clears the list.
+
+`bench` counted the events of `second_half_*` when they were read, seconds before they are computed. It now converts the committed event times
+through the feed's schedule (`ReportTest.countsTheEventsOfTheSecondHalfWhenTheyAreCommitted`). Figures from before this change are understated.
+
 **Open.** The entry of a `PURGE` precedes the deletion, which Kafka cannot put in a transaction (expected failure `DataflowMergeTest.deletesTheTopicOfAPurgeThatTheHistoryLists`).
 The other order would hide a deletion, and a new leader that finished it could delete the topic of a concurrent `CREATE QUERY`.
-A new leader omits a failed worker from the status, and `bench` miscounts `second_half_*`.
+A worker that ends while no coordinator leads is not listed (expected failure `StatusTest.namesAWorkerThatFailedWithTheLeader`). The catalog names its tasks, but nothing tells a failure from a deliberate stop, and
+listing those would report every old pod after each upgrade.

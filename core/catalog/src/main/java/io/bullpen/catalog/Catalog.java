@@ -41,7 +41,8 @@ public record Catalog(
         @Stored("plans") SortedMap<Integer, PlanEntry> plans,
         @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
         @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures,
-        @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history) {
+        @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history,
+        @Stored(value = "failedWorkers", defaultJson = "[]") List<FailedWorker> failedWorkers) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -53,6 +54,7 @@ public record Catalog(
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
+            List.of(),
             List.of(),
             List.of(),
             List.of());

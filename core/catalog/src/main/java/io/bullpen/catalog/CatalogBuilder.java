@@ -27,6 +27,7 @@ final class CatalogBuilder {
     private int nextId;
     private @Nullable LeaderEntry leader;
     private List<HistoryEntry> history;
+    private List<FailedWorker> failedWorkers;
 
     CatalogBuilder(Catalog previous) {
         this.previous = previous;
@@ -42,6 +43,7 @@ final class CatalogBuilder {
         gaps = new ArrayList<>(previous.gaps());
         failures = new ArrayList<>(previous.failures());
         history = previous.history();
+        failedWorkers = previous.failedWorkers();
     }
 
     void applyChange(CatalogChange change) {
@@ -112,6 +114,7 @@ final class CatalogBuilder {
                 Optional.ofNullable(references.remove(table)).ifPresent(this::retainForReplacedQueries);
                 gaps.removeIf(gap -> gap.table().equals(table));
             }
+            case CatalogChange.SetFailedWorkers(List<FailedWorker> workers) -> failedWorkers = workers;
             case CatalogChange.TakeSnapshot _ -> {}
             case CatalogChange.RemoveQuery(int id) -> queries.remove(id);
             case CatalogChange.RemoveDataflow(int id) -> {
@@ -155,6 +158,7 @@ final class CatalogBuilder {
                 plans,
                 List.copyOf(gaps),
                 List.copyOf(failures),
-                history);
+                history,
+                failedWorkers);
     }
 }

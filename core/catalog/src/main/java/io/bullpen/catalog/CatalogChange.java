@@ -34,6 +34,7 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveTable,
                 CatalogChange.RemoveQuery,
                 CatalogChange.RemoveDataflow,
+                CatalogChange.SetFailedWorkers,
                 CatalogChange.TakeSnapshot {
     /** Appends to {@link StreamEntry#advances}. */
     @Stored("AdvanceWatermarks")
@@ -112,6 +113,10 @@ public sealed interface CatalogChange
     /** Removes a dataflow and its queries. */
     @Stored("RemoveDataflow")
     record RemoveDataflow(@Stored("id") int id) implements CatalogChange {}
+
+    /** Replaces {@link Catalog#failedWorkers}. */
+    @Stored("SetFailedWorkers")
+    record SetFailedWorkers(@Stored("workers") List<FailedWorker> workers) implements CatalogChange {}
 
     /** Changes nothing. Alone in a transaction, it also stores the whole catalog, which makes earlier records redundant. */
     @Stored("TakeSnapshot")

@@ -4,6 +4,7 @@ import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.generator.Generator;
+import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.reference.verification.QuerySample;
 import io.bullpen.sql.Statement;
@@ -237,7 +238,10 @@ final class BenchmarkRun {
         }
         Measurements measurements = new Measurements(
                 creationTime,
-                generator.getStart(),
+                new FeedTimeline(
+                        generator.getStart(),
+                        settings.feeds().stream().map(FeedOptions::schedule).toList(),
+                        generator.getProgress().getTradeCount()),
                 samples,
                 Optional.ofNullable(latency).flatMap(LatencyRecorder::summarizeLatency),
                 generator.getProgress().getMaxLagMillis(),

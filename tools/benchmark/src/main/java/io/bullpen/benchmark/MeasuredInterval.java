@@ -17,9 +17,8 @@ record MeasuredInterval(Sample first, Sample last) {
         return computeIncrease(counter) / getSeconds();
     }
 
-    /** Returns the source records per CPU-second of workers and coordinators. */
-    double computeEfficiency() {
-        return computeIncrease(Sample::readRecordCount)
-                / computeIncrease(sample -> sample.cpu().sumEngineSeconds());
+    /** Returns the increase of {@code counter} per CPU-second of workers and coordinators. */
+    double computeEfficiency(ToDoubleFunction<Sample> counter) {
+        return computeIncrease(counter) / computeIncrease(sample -> sample.cpu().sumEngineSeconds());
     }
 }

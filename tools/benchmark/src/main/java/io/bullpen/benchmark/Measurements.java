@@ -1,8 +1,8 @@
 package io.bullpen.benchmark;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -21,7 +22,7 @@ import org.HdrHistogram.Histogram;
  */
 record Measurements(
         Duration queryCreationTime,
-        Instant feedStart,
+        FeedTimeline feed,
         List<Sample> samples,
         Optional<LatencyRecorder.Summary> latency,
         long maxGeneratorDelayMillis,
@@ -51,7 +52,7 @@ record Measurements(
         headline.addInteger("events_per_second", interval.computeRate(Sample::readRecordCount));
         latency.ifPresent(summary ->
                 headline.addValue("worst_query_p99_ms", summary.worstQuery().getValueAtPercentile(99)));
-        headline.addInteger("events_per_cpu_second", interval.computeEfficiency());
+        headline.addInteger("events_per_cpu_second", interval.computeEfficiency(Sample::readRecordCount));
     }
 
     private void addThroughput(Report.Section section, MeasuredInterval interval) {
@@ -67,9 +68,20 @@ record Measurements(
                 "output_rows_per_event",
                 interval.computeIncrease(sample -> (double) sample.counters().outputRows()) / eventCount);
         var secondHalf = new MeasuredInterval(samples.get(samples.size() / 2), interval.last());
-        section.addInteger("second_half_events_per_second", secondHalf.computeRate(Sample::readRecordCount));
-        section.addInteger("second_half_efficiency", secondHalf.computeEfficiency());
+        // Readers run seconds ahead of the operators, so the events read in one half are not those computed in it.
+        ToDoubleFunction<Sample> committedCount = this::countCommittedEvents;
+        section.addInteger("second_half_events_per_second", secondHalf.computeRate(committedCount));
+        section.addInteger("second_half_efficiency", secondHalf.computeEfficiency(committedCount));
         section.addValue("dataflow_generations", generationCount);
+    }
+
+    /** Uses the highest committed time up to {@code sample}, because a recovery hides or lowers it. */
+    private double countCommittedEvents(Sample sample) {
+        return feed.countEventsBefore(samples.stream()
+                .filter(earlier -> !earlier.time().isAfter(sample.time()))
+                .map(Sample::committedTime)
+                .max(Comparator.naturalOrder())
+                .orElseThrow());
     }
 
     private void addCost(Report.Section section, MeasuredInterval interval) {
@@ -161,7 +173,7 @@ record Measurements(
                 summary.maxMillisBySecond().stream()
                         .filter(millis -> millis > 2000)
                         .count());
-        List<String> peaks = LatencyPeaks.describePeaks(summary, feedStart, samples);
+        List<String> peaks = LatencyPeaks.describePeaks(summary, feed.start(), samples);
         for (int index = 0; index < peaks.size(); index++) {
             section.addValue("peak_" + (index + 1), peaks.get(index));
         }

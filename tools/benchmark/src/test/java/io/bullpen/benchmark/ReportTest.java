@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.generator.options.Schedule;
 import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,6 +70,30 @@ class ReportTest {
         assertThat(buildReport(List.of()).formatText()).containsPattern("busiest task rows over mean +1.50");
     }
 
+    @Test
+    void countsTheEventsOfTheSecondHalfWhenTheyAreCommitted() throws IOException {
+        List<Sample> samples = List.of(
+                createSample(0, 0, Instant.MIN),
+                createSample(2, 990, Instant.ofEpochSecond(4)),
+                createSample(4, 1000, Instant.ofEpochSecond(3600)));
+        JsonNode throughput = new ObjectMapper()
+                .readTree(buildReport(List.of(), samples).formatJson())
+                .get("throughput");
+        assertThat(throughput.get("second_half_events_per_second").asLong()).isEqualTo(300);
+        assertThat(throughput.get("second_half_efficiency").asLong()).isEqualTo(150);
+    }
+
+    private static Sample createSample(int second, long readRecordCount, Instant committedTime) {
+        return new Sample(
+                Instant.ofEpochSecond(second),
+                new Sample.Cpu(new double[] {second, second}, 0, 0, 0, 0),
+                1000,
+                readRecordCount,
+                committedTime,
+                Sample.Counters.ZERO,
+                Map.of());
+    }
+
     private static Report buildReport(List<String> differences) {
         List<Sample> samples = List.of(
                 new Sample(
@@ -87,9 +112,13 @@ class ReportTest {
                         Instant.MIN,
                         new Sample.Counters(2500, 0, 0),
                         Map.of(new Sample.TaskId(1, 1, 0), 300L, new Sample.TaskId(1, 1, 1), 100L)));
+        return buildReport(differences, samples);
+    }
+
+    private static Report buildReport(List<String> differences, List<Sample> samples) {
         var measurements = new Measurements(
                 Duration.ZERO,
-                Instant.EPOCH,
+                new FeedTimeline(Instant.EPOCH, List.of(Schedule.ofPreloaded(100, Duration.ofSeconds(10))), 1000),
                 samples,
                 recordLatencies().summarizeLatency(),
                 0,

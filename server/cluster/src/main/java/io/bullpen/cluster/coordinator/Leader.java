@@ -17,6 +17,7 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,7 @@ final class Leader {
         term.schedulePeriodically(TICK_MILLIS, () -> {
             startNextTransaction();
             ClusterStatus sampled = membership
-                    .sampleStatus()
+                    .sampleStatus(writer.getCatalog().failedWorkers())
                     .withCompleteCounts(writer.getCatalog(), status)
                     .withFailures(generations.describeFailures());
             status = sampled.withFigures(
@@ -228,7 +229,8 @@ final class Leader {
         long nowMillis = term.getElapsedMillis();
         membership.discountPause(Math.max(0, nowMillis - lastTickMillis - 2 * TICK_MILLIS));
         lastTickMillis = nowMillis;
-        List<CatalogChange> changes = generations.pollChanges(catalog);
+        List<CatalogChange> changes = new ArrayList<>(generations.pollChanges(catalog));
+        membership.findFailedWorkersChange(catalog.failedWorkers()).ifPresent(changes::add);
         // Recording the leader again makes a transaction that changes only the version.
         return changes.isEmpty() && requestedVersion == catalog.version()
                 ? List.of(Objects.requireNonNull(catalog.leader()))

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.FailedWorker;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeEnvironment;
@@ -251,8 +253,11 @@ public final class Membership {
 
     /** Returns true if a new leader may simply not have heard from the worker of {@code slot} yet. */
     boolean isAwaited(Generation.TaskSlot slot) {
-        return !members.containsKey(slot.workerId())
-                && clock.getElapsedMillis() - startMillis < 2 * FAILURE_TIMEOUT_MILLIS;
+        return !members.containsKey(slot.workerId()) && isTermNew();
+    }
+
+    private boolean isTermNew() {
+        return clock.getElapsedMillis() - startMillis < 2 * FAILURE_TIMEOUT_MILLIS;
     }
 
     /** Returns true if the process that was given {@code slot} has failed or been replaced. */
@@ -384,10 +389,51 @@ public final class Membership {
     }
 
     public ClusterStatus sampleStatus() {
-        return new ClusterStatus(members.values().stream()
-                .filter(member -> !hasLeft(member))
-                .map(this::describeMember)
-                .toList());
+        return sampleStatus(List.of());
+    }
+
+    /** Includes the {@code recorded} failures of earlier terms, once a worker that has returned would have been heard. */
+    public ClusterStatus sampleStatus(List<FailedWorker> recorded) {
+        return new ClusterStatus(listWorkers(isTermNew() ? List.of() : recorded));
+    }
+
+    /** Returns the change that brings the {@code recorded} failures up to date, unless they name the right workers. */
+    public Optional<CatalogChange> findFailedWorkersChange(List<FailedWorker> recorded) {
+        List<FailedWorker> failed = listWorkers(recorded).stream()
+                .filter(worker -> worker.state() == ClusterStatus.State.FAILED)
+                .map(worker -> new FailedWorker(
+                        worker.id(),
+                        worker.address(),
+                        worker.threadCount(),
+                        clock.getEpochMillis() - worker.heartbeatAgeMillis()))
+                .toList();
+        return failed.stream()
+                        .map(FailedWorker::id)
+                        .toList()
+                        .equals(recorded.stream().map(FailedWorker::id).toList())
+                ? Optional.empty()
+                : Optional.of(new CatalogChange.SetFailedWorkers(failed));
+    }
+
+    private List<ClusterStatus.WorkerStatus> listWorkers(List<FailedWorker> recorded) {
+        Stream<ClusterStatus.WorkerStatus> absent = recorded.stream()
+                .filter(worker -> !members.containsKey(worker.id()))
+                .map(worker -> new ClusterStatus.WorkerStatus(
+                        worker.id(),
+                        worker.address(),
+                        worker.threadCount(),
+                        ClusterStatus.State.FAILED,
+                        /* warming= */ false,
+                        Math.max(0, clock.getEpochMillis() - worker.heartbeatEpochMillis()),
+                        List.of()))
+                .filter(worker -> worker.heartbeatAgeMillis() <= MAX_ABSENCE_MILLIS);
+        return Stream.concat(
+                        absent,
+                        members.values().stream()
+                                .filter(member -> !hasLeft(member))
+                                .map(this::describeMember))
+                .sorted(Comparator.comparing(ClusterStatus.WorkerStatus::id))
+                .toList();
     }
 
     /** Returns true if the worker was stopped deliberately, or is no longer expected to return. */

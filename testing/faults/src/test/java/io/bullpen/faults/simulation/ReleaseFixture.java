@@ -65,9 +65,13 @@ record ReleaseFixture(
     ReleaseFixture expireRecords(List<String> names) {
         List<Topic> retained = topics.stream()
                 .map(topic -> names.contains(topic.name())
-                        ? new Topic(topic.name(), topic.id(), topic.partitions().stream()
-                                .map(partition -> new Partition(partition.endOffset(), partition.endOffset(), List.of()))
-                                .toList())
+                        ? new Topic(
+                                topic.name(),
+                                topic.id(),
+                                topic.partitions().stream()
+                                        .map(partition ->
+                                                new Partition(partition.endOffset(), partition.endOffset(), List.of()))
+                                        .toList())
                         : topic)
                 .toList();
         return new ReleaseFixture(retained, restartMillis, laterInput, finalStatements, expectedOutput);

@@ -133,7 +133,8 @@ final class ReleaseRecorder {
     /** Creates a stream in the format {@code avro-confluent}. A fixture has no registry, only the catalog's copy of the schema. */
     void createAvroStream() {
         avroSchemaId = log.getRegistry().registerSchema(ReleaseFixture.AVRO_TOPIC + "-value", AVRO_SCHEMA);
-        createTable(ReleaseFixture.AVRO_TOPIC, "'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost'");
+        createTable(
+                ReleaseFixture.AVRO_TOPIC, "'format' = 'avro-confluent', 'schema-registry-url' = 'http://localhost'");
         streams.add(getCatalog().getStream(ReleaseFixture.AVRO_TOPIC).table());
     }
 
@@ -236,7 +237,8 @@ final class ReleaseRecorder {
                     namespace.getRejectedPartition(table).topic()));
         }
         catalog.queries().values().forEach(query -> names.add(query.topic()));
-        IntStream.range(0, catalog.nextId()).forEach(id -> names.addAll(List.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id))));
+        IntStream.range(0, catalog.nextId())
+                .forEach(id -> names.addAll(List.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id))));
         Map<LogPartition, Long> replayOffsets = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             boolean suspended =
@@ -244,11 +246,12 @@ final class ReleaseRecorder {
             Generation.Recovery recovery = simulator.awaitResult(PositionLog.readRecovery(
                     client, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of()));
             for (DataflowInput input : dataflow.listInputs()) {
-                for (SourcePoint point : input.selectPoints(recovery.checkpoint().replayPoints())) {
+                for (SourcePoint point :
+                        input.selectPoints(recovery.checkpoint().replayPoints())) {
                     replayOffsets.merge(
-                        new LogPartition(input.table(), point.partition()),
-                        suspended ? 0 : point.offset(),
-                        Math::min);
+                            new LogPartition(input.table(), point.partition()),
+                            suspended ? 0 : point.offset(),
+                            Math::min);
                 }
             }
         }

@@ -122,7 +122,8 @@ final class ReleaseScenarios {
         ReleaseRecorder recorder = new ReleaseRecorder(3, 40);
         ReleaseQueries events = createEvents(recorder);
         recorder.createAvroStream();
-        String pairs = "SELECT e.name, e.ts, e.big, q.ts AS quote_time, q.price, q.small FROM events e %s JOIN quotes q ON e.name = q.name AND %s";
+        String pairs =
+                "SELECT e.name, e.ts, e.big, q.ts AS quote_time, q.price, q.small FROM events e %s JOIN quotes q ON e.name = q.name AND %s";
         String interval = "q.ts BETWEEN e.ts - INTERVAL '3' SECOND AND e.ts + INTERVAL '3' SECOND AND q.small > 80";
         String windows = """
                 (SELECT name, window_start, window_end, COUNT(*) AS row_count, SUM(price) AS total
@@ -131,14 +132,22 @@ final class ReleaseScenarios {
         SortedMap<String, String> queries = new TreeMap<>();
         queries.put("event_totals", events.formatRunningTotals());
         queries.put("quote_totals", new ReleaseQueries(recorder, "quotes", "quotes").formatRunningTotals());
-        queries.put("quote_sessions", "SELECT * FROM " + windows.formatted("SESSION(TABLE quotes PARTITION BY name, DESCRIPTOR(ts), INTERVAL '1' SECOND)"));
+        queries.put(
+                "quote_sessions",
+                "SELECT * FROM "
+                        + windows.formatted(
+                                "SESSION(TABLE quotes PARTITION BY name, DESCRIPTOR(ts), INTERVAL '1' SECOND)"));
         queries.put("asof_unbounded", pairs.formatted("ASOF", "e.ts >= q.ts AND q.small > 90"));
-        queries.put("asof_tolerance", pairs.formatted("ASOF LEFT", "e.ts - INTERVAL '3' SECOND >= q.ts TOLERANCE INTERVAL '1' SECOND"));
+        queries.put(
+                "asof_tolerance",
+                pairs.formatted("ASOF LEFT", "e.ts - INTERVAL '3' SECOND >= q.ts TOLERANCE INTERVAL '1' SECOND"));
         queries.put("asof_delayed", pairs.formatted("ASOF LEFT", "e.ts + INTERVAL '4' SECOND >= q.ts"));
         queries.put("interval_inner", pairs.formatted("", interval));
         queries.put("interval_left", pairs.formatted("LEFT", interval));
-        queries.put("window_join", "SELECT e.*, q.total AS quoted FROM %s e JOIN %s q USING (name, window_start, window_end)"
-                .formatted(tumble.formatted("events"), tumble.formatted("quotes")));
+        queries.put(
+                "window_join",
+                "SELECT e.*, q.total AS quoted FROM %s e JOIN %s q USING (name, window_start, window_end)"
+                        .formatted(tumble.formatted("events"), tumble.formatted("quotes")));
         queries.put("union_totals", """
                 SELECT name, ts, SUM(price) OVER (PARTITION BY name ORDER BY ts ROWS UNBOUNDED PRECEDING) AS total
                 FROM (SELECT name, ts, price FROM events UNION ALL SELECT name, ts, price FROM quotes)""");

@@ -9,6 +9,7 @@ import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.session.status.Problem;
 import io.bullpen.session.status.QueryProgress;
@@ -216,6 +217,39 @@ class StatusTest extends ClusterFixture {
         cluster.restartNode("worker");
         runFeed(10_000);
         assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void namesFailedWorkerAfterAChangeOfLeader() {
+        cluster.startWorker("spare", 1);
+        runFeed(5000);
+        cluster.getProcess("spare").kill();
+        runFeed(8000);
+        restartLeader();
+        assertThat(listProblems()).anyMatch(problem -> problem.matches("worker spare at .* has failed.* 2\\d s ago.*"));
+
+        cluster.restartNode("spare");
+        runFeed(5000);
+        cluster.stopNode("spare");
+        runFeed(10_000);
+        restartLeader();
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K21", message = "the problems under the new leader")
+    void namesAWorkerThatFailedWithTheLeader() {
+        cluster.getProcess("worker").kill();
+        restartLeader();
+        assertThat(listProblems())
+                .as("the problems under the new leader")
+                .anyMatch(problem -> problem.matches("worker worker at .* has failed.*"));
+    }
+
+    private void restartLeader() {
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(15_000);
     }
 
     private long countRows(String name) {
