@@ -9,11 +9,15 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.plan.logical.ResultTiming.DelayedWindow;
+import io.bullpen.plan.logical.SessionSignature;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.WindowStarts;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -58,6 +62,7 @@ public final class CutTimes {
             // The old version has the results of all earlier left rows.
             leadNanos = ResultTiming.listDelayNanos(old.query().plan().root()).getFirst();
         }
+        checkZoneRules(old, newPlan, earliestStartNanos + leadNanos);
         long switchNanos = findWindowBoundary(old, newPlan, earliestStartNanos + leadNanos);
         return new Replacement(switchNanos - leadNanos, switchNanos);
     }
@@ -67,6 +72,30 @@ public final class CutTimes {
         return haveEqualWindows(old, newPlan)
                 ? Math.max(earliestCutNanos, old.outputStartNanos())
                 : findWindowBoundary(old, newPlan, earliestCutNanos);
+    }
+
+    /**
+     * Fails if {@code old} has outdated rules of a time zone that defer a switch from {@code earliestNanos} by more than a day.
+     * Windows under different rules can lack a common boundary for months, although their SQL is equal.
+     */
+    public static void checkZoneRules(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
+        if (haveEqualWindows(old, newPlan)) {
+            return;
+        }
+        List<DelayedWindow> revised =
+                listWindowsToAlign(listBranches(old.query().plan()), listBranches(newPlan)).stream()
+                        .map(window -> new DelayedWindow(window.window().withCurrentZoneRules(), window.delayNanos()))
+                        .toList();
+        long switchNanos = findWindowBoundary(old, newPlan, earliestNanos);
+        long expectedNanos = findCommonBoundary(revised, Math.max(earliestNanos, old.outputStartNanos()))
+                .orElse(switchNanos);
+        if (switchNanos - expectedNanos > TimeUnit.DAYS.toNanos(1)) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    ("the windows of \"%s\" follow outdated rules of their time zone, and have no boundary in common with"
+                                    + " the new definition before %s; drop the query and create it again")
+                            .formatted(old.query().name(), Instant.EPOCH.plusNanos(switchNanos)));
+        }
     }
 
     /** Returns the change that ends {@code old} for a switch. A version whose output would not begin before it ends at once. */
@@ -140,6 +169,11 @@ public final class CutTimes {
         return haveMatchingBranches(oldPlan, newPlan, ResultTiming::listSessionGapNanos);
     }
 
+    /** Is {@link #haveEqualSessionGaps} for everything that determines the ends of sessions. */
+    public static boolean haveEqualSessions(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranches);
+    }
+
     /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */
     public static long findReplayStart(LogicalPlan plan, long originNanos, long timeNanos) {
         long historyNanos = RequiredHistory.computeNanos(plan);
@@ -155,7 +189,15 @@ public final class CutTimes {
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
         List<DelayedWindow> windows =
                 listWindowsToAlign(listBranches(old.query().plan()), listBranches(newPlan));
-        long candidateNanos = Math.max(earliestNanos, old.outputStartNanos());
+        return findCommonBoundary(windows, Math.max(earliestNanos, old.outputStartNanos()))
+                .orElseThrow(() -> new QueryException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "a replacement would omit results, because the windows of the old and the new definition have no common"
+                                + " boundary; create the new definition under another name"));
+    }
+
+    private static OptionalLong findCommonBoundary(List<DelayedWindow> windows, long earliestNanos) {
+        long candidateNanos = earliestNanos;
         for (int round = 0; round < MAX_ALIGNMENT_ROUNDS; round++) {
             long previousNanos = candidateNanos;
             for (DelayedWindow window : windows) {
@@ -163,13 +205,10 @@ public final class CutTimes {
                         candidateNanos == Long.MIN_VALUE ? candidateNanos : window.roundUpToStart(candidateNanos);
             }
             if (candidateNanos == previousNanos) {
-                return candidateNanos;
+                return OptionalLong.of(candidateNanos);
             }
         }
-        throw new QueryException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "a replacement would omit results, because the windows of the old and the new definition have no common"
-                        + " boundary; create the new definition under another name");
+        return OptionalLong.empty();
     }
 
     /** A delayed branch may have no boundary in common with the others, and needs none if both plans have it. */
@@ -187,9 +226,9 @@ public final class CutTimes {
     }
 
     private static boolean haveMatchingBranches(
-            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<Long>> property) {
-        List<Long> oldValues = property.apply(oldPlan.root());
-        List<Long> newValues = property.apply(newPlan.root());
+            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<?>> property) {
+        List<?> oldValues = property.apply(oldPlan.root());
+        List<?> newValues = property.apply(newPlan.root());
         return isSubsequence(oldValues, newValues) || isSubsequence(newValues, oldValues);
     }
 

@@ -181,6 +181,26 @@ class DefinitionStatementsTest extends SessionFixture {
     }
 
     @Test
+    void comparesTheSessionsOfEachBranchInAReplacement() throws InterruptedException {
+        String sessions = """
+                SELECT symbol, COUNT(*) AS n FROM SESSION((SELECT * FROM trades %s) PARTITION BY symbol, DESCRIPTOR(ts), INTERVAL '%d' SECOND)
+                GROUP BY symbol, window_start, window_end""";
+        String statement = "CREATE OR REPLACE QUERY %s AS " + sessions + " UNION ALL " + sessions;
+        String filter = "WHERE SECOND(ts) > 0";
+        execute(statement.formatted("plain", "", 5, "", 10));
+        execute(statement.formatted("filtered", filter, 5, "", 10));
+
+        for (String replacement : List.of(
+                statement.formatted("plain", filter, 5, "", 10),
+                statement.formatted("filtered", "", 5, "", 10),
+                statement.formatted("filtered", "", 5, filter, 10))) {
+            assertFails(replacement, SqlState.FEATURE_NOT_SUPPORTED, "of its sessions");
+        }
+        execute((statement + " UNION ALL " + sessions).formatted("plain", "", 5, filter, 7, "", 10));
+        execute(statement.formatted("plain", filter, 7, "", 10).replace("COUNT(*)", "COUNT(*) + 1"));
+    }
+
+    @Test
     void reportsAStoredPlanThatDiffersFromItsSql() throws InterruptedException {
         storeOutdatedPlan();
         assertThat(queryRows("SHOW QUERIES")).singleElement().asString().contains("runs an outdated plan");

@@ -1,6 +1,7 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.Stored;
+import io.bullpen.data.ZoneDatabase;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,12 @@ public record Window(
         String timeZone) {
     public Window(Kind kind, long sizeNanos, long slideNanos, long offsetNanos) {
         this(kind, sizeNanos, slideNanos, offsetNanos, null);
+    }
+
+    public Window withCurrentZoneRules() {
+        return timeZone == null
+                ? this
+                : new Window(kind, sizeNanos, slideNanos, offsetNanos, ZoneDatabase.qualifyId(timeZone));
     }
 
     /** The window table function. */

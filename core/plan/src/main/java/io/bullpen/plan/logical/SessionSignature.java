@@ -5,25 +5,31 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Describes what determines the ends of a plan's sessions, besides the gap: the rows that reach them, and their keys. The
+ * Describes what determines the ends of a plan's sessions: their gap, the rows that reach them, and their keys. The
  * descriptions serve only for comparison. A node without a case of its own contributes its whole {@link PlanSignature}.
  */
 public final class SessionSignature {
     private SessionSignature() {}
 
-    /** Returns one element for each distinct input of the sessions in {@code plan}. */
-    public static Set<Object> describeInputs(LogicalPlan plan) {
-        return plan.listNodes(SessionAggregateNode.class).stream()
-                .map(session -> List.of(
+    /** Returns one element for each branch of {@code node}, in order. It is empty for a branch without sessions. */
+    public static List<List<Object>> describeBranches(LogicalNode node) {
+        return switch (node) {
+            case ScanNode _ -> List.of(List.of());
+            case SessionAggregateNode session ->
+                List.of(List.of(
+                        session.gapNanos(),
                         describeRows(session.input()),
                         session.keys().stream()
                                 .map(key -> describeValue(session.input(), key.expression()))
-                                .collect(Collectors.toSet())))
-                .collect(Collectors.toSet());
+                                .collect(Collectors.toSet())));
+            default ->
+                node.getInputs().stream()
+                        .flatMap(input -> describeBranches(input).stream())
+                        .toList();
+        };
     }
 
     private static Object describeRows(LogicalNode node) {

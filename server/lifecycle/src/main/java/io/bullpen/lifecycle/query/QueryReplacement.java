@@ -15,12 +15,10 @@ import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
-import io.bullpen.plan.logical.SessionSignature;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.ValueText;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -123,9 +121,7 @@ final class QueryReplacement {
         if (!CutTimes.haveEqualSessionGaps(oldPlan, draft.plan())) {
             throw refuseChange("session gap", formatSessionGaps(oldPlan), formatSessionGaps(draft.plan()));
         }
-        Set<Object> oldInputs = SessionSignature.describeInputs(oldPlan);
-        Set<Object> newInputs = SessionSignature.describeInputs(draft.plan());
-        if (!oldInputs.containsAll(newInputs) && !newInputs.containsAll(oldInputs)) {
+        if (!CutTimes.haveEqualSessions(oldPlan, draft.plan())) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "a replacement of a query cannot change the joins, the keys or the filters of its sessions, because open sessions would be"

@@ -83,6 +83,9 @@ final class QuerySuccession {
             QueryEntry suspended = lineage.findPredecessor(draft.plan());
             long switchNanos = findResumptionNanos();
             if (switchNanos > suspended.getOutputEndNanos()) {
+                if (!draft.plan().equals(current.query().plan())) {
+                    CutTimes.checkZoneRules(suspended, draft.plan(), suspended.getOutputEndNanos());
+                }
                 long startNanos = CutTimes.findReplayStart(draft.plan(), findOriginNanos(), switchNanos);
                 return new DeferredSwitch(context, suspended, createVersion(draft, switchNanos, List.of()), startNanos)
                         .recordVersions(stoppedWriters, history);
@@ -243,8 +246,9 @@ final class QuerySuccession {
             stoppedWriters.checkOutputCommitted();
             earliestSwitchNanos = findResumptionNanos();
         } else {
-            earliestSwitchNanos =
-                    CutTimes.findSwitchNanos(writer, draft.plan(), stoppedWriters.findCheckpointNanos(writer));
+            long checkpointNanos = stoppedWriters.findCheckpointNanos(writer);
+            CutTimes.checkZoneRules(writer, draft.plan(), checkpointNanos);
+            earliestSwitchNanos = CutTimes.findSwitchNanos(writer, draft.plan(), checkpointNanos);
         }
         long startNanos = CutTimes.findReplayStart(draft.plan(), originNanos, earliestSwitchNanos);
         QueryPlacement placement = placeVersion(

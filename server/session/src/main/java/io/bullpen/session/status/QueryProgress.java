@@ -2,6 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.dataflow.protocol.TaskStatus;
@@ -56,10 +57,26 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
     }
 
     private Stream<String> describeOutdatedPlan() {
-        return entry.isCurrent() && QueryBindings.isOutdated(catalog, entry)
-                ? Stream.of(
-                        "runs an outdated plan, whose results can differ from those of its SQL; run CREATE OR REPLACE QUERY")
+        if (!entry.isCurrent()) {
+            return Stream.empty();
+        }
+        if (QueryBindings.isOutdated(catalog, entry)) {
+            return Stream.of(
+                    "runs an outdated plan, whose results can differ from those of its SQL; run CREATE OR REPLACE QUERY");
+        }
+        return hasOutdatedPredecessor()
+                ? Stream.of("runs an outdated plan until its new definition applies")
                 : Stream.empty();
+    }
+
+    private boolean hasOutdatedPredecessor() {
+        long committedNanos = progress.getCommittedNanos();
+        // Finding the lineage scans all queries, so it is skipped unless a switch is pending.
+        return entry.firstVersionId() != entry.query().id()
+                && committedNanos < entry.outputStartNanos()
+                && QueryLineage.of(catalog, entry).listWriters().stream()
+                        .anyMatch(writer ->
+                                committedNanos < writer.endNanos() && QueryBindings.isOutdated(catalog, writer));
     }
 
     private boolean hasFailed() {
