@@ -11,7 +11,15 @@ final class DeferredRows {
     /** Consecutive records, with the watermark before the first and the highest time of their selected rows. */
     record Page(long offset, long watermarkNanos, long maxTimeNanos) {}
 
-    private final long maxRowCount;
+    /** The estimated heap of a boxed row, apart from its values. */
+    private static final long ROW_BYTES = 72;
+
+    private static final long VALUE_BYTES = 40;
+
+    private final long maxBytes;
+
+    /** An upper bound of the heap of the rows that are not below the watermark. */
+    private long waitingBytes;
 
     /** The pages from which a further read could begin, in the order of their offsets and of their highest times. */
     private final Deque<Page> pages = new ArrayDeque<>();
@@ -22,8 +30,8 @@ final class DeferredRows {
     /** The current read discards the rows from this time on. */
     private long ceilingNanos = Long.MAX_VALUE;
 
-    DeferredRows(long maxRowCount) {
-        this.maxRowCount = maxRowCount;
+    DeferredRows(long maxBytes) {
+        this.maxBytes = maxBytes;
     }
 
     /** Returns the time below which no row is missing, if the current read has reached {@code watermarkNanos}. */
@@ -31,8 +39,12 @@ final class DeferredRows {
         return Math.clamp(watermarkNanos, floorNanos, ceilingNanos);
     }
 
-    boolean acceptsRow(EventRow row) {
-        return floorNanos <= row.timeNanos() && row.timeNanos() < ceilingNanos;
+    /** Adds {@code row} to {@code rows}, unless another read supplies it. */
+    void offerRow(EventRow row, List<EventRow> rows) {
+        if (floorNanos <= row.timeNanos() && row.timeNanos() < ceilingNanos) {
+            rows.add(row);
+            waitingBytes += estimateBytes(row);
+        }
     }
 
     /** Registers {@code page}, and shortens the sorted {@code rows} if too many are not below {@code watermarkNanos}. */
@@ -43,11 +55,27 @@ final class DeferredRows {
         // The rows at the floor are final, so keeping them makes every read advance.
         long minCeilingNanos = Math.max(limitWatermark(watermarkNanos), floorNanos + 1);
         pages.removeIf(earlier -> earlier.maxTimeNanos() < minCeilingNanos);
-        while (rows.size() > maxRowCount
-                && rows.get((int) (rows.size() - maxRowCount)).timeNanos() >= minCeilingNanos) {
-            ceilingNanos = rows.get((int) (rows.size() - 1 - maxRowCount / 4)).timeNanos();
-            rows.removeIf(row -> row.timeNanos() >= ceilingNanos);
+        if (waitingBytes <= maxBytes) {
+            return;
         }
+        waitingBytes = 0;
+        for (EventRow row : rows) {
+            waitingBytes += row.timeNanos() >= minCeilingNanos ? estimateBytes(row) : 0;
+            // The free quarter amortizes this pass over all rows.
+            if (waitingBytes > maxBytes - maxBytes / 4) {
+                ceilingNanos = row.timeNanos();
+                break;
+            }
+        }
+        rows.removeIf(row -> row.timeNanos() >= ceilingNanos);
+    }
+
+    private static long estimateBytes(EventRow row) {
+        long byteCount = ROW_BYTES;
+        for (Object value : row.values()) {
+            byteCount += VALUE_BYTES + (value instanceof String text ? (long) Character.BYTES * text.length() : 0);
+        }
+        return byteCount;
     }
 
     /** Begins a further read and returns its first page, if {@code watermarkNanos} makes a discarded row final. */

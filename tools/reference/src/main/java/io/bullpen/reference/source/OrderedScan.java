@@ -28,11 +28,6 @@ public final class OrderedScan implements AutoCloseable {
     private static final int FETCH_WAIT_MILLIS = 100;
     private static final int MAX_EMPTY_FETCH_COUNT = 1200;
 
-    /** The estimated heap of a boxed row, apart from its values. */
-    private static final long ROW_BYTES = 72;
-
-    private static final long VALUE_BYTES = 40;
-
     private final SourceSnapshot source;
     private final TopicCursor cursor;
 
@@ -51,23 +46,12 @@ public final class OrderedScan implements AutoCloseable {
     public record Batch(List<EventRow> rows, long watermarkNanos, List<RecordOutcome.Excluded> excludedRecords) {}
 
     public OrderedScan(RecordStore store, SourceSnapshot source, SourceSelector selector, Parallelism parallelism) {
-        this(
-                store,
-                source,
-                selector,
-                parallelism,
-                Runtime.getRuntime().maxMemory()
-                        / 4
-                        / (ROW_BYTES + VALUE_BYTES * source.table().columns().size()));
+        this(store, source, selector, parallelism, Runtime.getRuntime().maxMemory() / 4);
     }
 
-    /** At most about {@code maxRowCount} rows wait for the watermarks of their partitions. Further ones are read again. */
+    /** At most about {@code maxBytes} of rows wait for the watermarks of their partitions. Further ones are read again. */
     OrderedScan(
-            RecordStore store,
-            SourceSnapshot source,
-            SourceSelector selector,
-            Parallelism parallelism,
-            long maxRowCount) {
+            RecordStore store, SourceSnapshot source, SourceSelector selector, Parallelism parallelism, long maxBytes) {
         this.source = source;
 
         this.parallelism = parallelism;
@@ -77,7 +61,7 @@ public final class OrderedScan implements AutoCloseable {
                     source,
                     index,
                     selector,
-                    Math.ceilDiv(maxRowCount, source.ranges().size())));
+                    Math.ceilDiv(maxBytes, source.ranges().size())));
         }
     }
 

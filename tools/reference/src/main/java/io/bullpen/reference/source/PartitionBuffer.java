@@ -47,10 +47,10 @@ final class PartitionBuffer {
     private PartitionClassifier classifier;
     private long lastExcludedOffset = -1;
 
-    /** At most about {@code maxRowCount} rows wait for the watermark of {@code partition}. */
-    PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector, long maxRowCount) {
+    /** At most about {@code maxBytes} of rows wait for the watermark of {@code partition}. */
+    PartitionBuffer(SourceSnapshot source, int partition, SourceSelector selector, long maxBytes) {
         this.source = source;
-        deferredRows = new DeferredRows(maxRowCount);
+        deferredRows = new DeferredRows(maxBytes);
         this.partition = partition;
         this.selector = selector;
         table = source.table();
@@ -122,9 +122,7 @@ final class PartitionBuffer {
         long maxTimeNanos = Long.MIN_VALUE;
         for (EventRow row : selectedRows) {
             maxTimeNanos = Math.max(maxTimeNanos, row.timeNanos());
-            if (deferredRows.acceptsRow(row)) {
-                rows.add(row);
-            }
+            deferredRows.offerRow(row, rows);
         }
         rows.sort(EventRow.EVENT_ORDER);
         deferredRows.limitRows(

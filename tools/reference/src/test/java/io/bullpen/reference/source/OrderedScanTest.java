@@ -72,19 +72,39 @@ class OrderedScanTest {
         List<String> expected = scanRecords(input, Long.MAX_VALUE);
 
         assertThat(expected).anyMatch(line -> line.startsWith("LATE"));
-        for (long maxRowCount : new long[] {1, 300, 1500}) {
-            assertThat(scanRecords(input, maxRowCount)).isEqualTo(expected);
+        for (long maxBytes : new long[] {1, 60_000, 300_000}) {
+            assertThat(scanRecords(input, maxBytes)).isEqualTo(expected);
         }
     }
 
-    private static List<String> scanRecords(StoredInput input, long maxRowCount) {
+    @Test
+    void countsTheLengthOfStringsTowardsTheLimitOfWaitingRows() {
+        assertThat(countRepeatedFetches("A".repeat(2000))).isGreaterThan(countRepeatedFetches("A"));
+    }
+
+    private static int countRepeatedFetches(String symbol) {
+        StoredInput input = new StoredInput();
+        for (int row = 0; row < 4000; row++) {
+            input.appendTrade(row % 2, symbol, row, row / 10);
+        }
         PagedStore store = new PagedStore(input.getStore(), new ArrayList<>());
+        scanRecords(input, store, Long.MAX_VALUE);
+        int unlimitedCount = store.partitionCounts().size();
+        scanRecords(input, store, 2 << 20);
+        return store.partitionCounts().size() - 2 * unlimitedCount;
+    }
+
+    private static List<String> scanRecords(StoredInput input, long maxBytes) {
+        return scanRecords(input, new PagedStore(input.getStore(), new ArrayList<>()), maxBytes);
+    }
+
+    private static List<String> scanRecords(StoredInput input, PagedStore store, long maxBytes) {
         SourceSnapshot source = SourceSnapshot.of(input.getCatalog(), "trades", store.listOffsets("trades"), List.of());
         List<String> rows = new ArrayList<>();
         List<String> excluded = new ArrayList<>();
         long watermarkNanos = Long.MIN_VALUE;
         try (OrderedScan scan =
-                new OrderedScan(store, source, SourceSelector.ALL_ROWS, Parallelism.CALLING_THREAD, maxRowCount)) {
+                new OrderedScan(store, source, SourceSelector.ALL_ROWS, Parallelism.CALLING_THREAD, maxBytes)) {
             for (OrderedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                 for (EventRow row : batch.rows()) {
                     assertThat(row.timeNanos()).isBetween(watermarkNanos, batch.watermarkNanos() - 1);
