@@ -112,16 +112,18 @@ class ReplayEquivalenceTest extends SessionFixture {
                 assertThatThrownBy(() -> queryRows(bounded)).as(bounded).hasMessageContaining("division by zero");
                 continue;
             }
-            assertThat(queryRows(bounded, "symbol", "total"))
-                    .as(bounded)
-                    .containsExactlyInAnyOrderElementsOf(computeResults(bounded, false).stream()
-                            .map(row -> row.getFirst() + "|" + row.getLast())
-                            .toList());
+            assertReferenceResults(bounded);
         }
         Collections.shuffle(results, random);
         for (List<Object> result :
                 results.stream().limit(Integer.getInteger("resultCount", 4)).toList()) {
             String keyAndTime = " WHERE symbol = '%s' AND t = %s".formatted(result.getFirst(), formatTime(result));
+            String selected = "SELECT * FROM (" + sql + ")" + keyAndTime;
+            if (sql.contains(FALLIBLE_SUM) && readsFailingRow(keyAndTime.replace(" WHERE ", ""))) {
+                assertThatThrownBy(() -> queryRows(selected)).as(selected).hasMessageContaining("division by zero");
+            } else {
+                assertReferenceResults(selected);
+            }
             String condition = keyAndTime + (random.nextBoolean() ? "" : " AND total = " + result.getLast());
             assertThat(queryRows("EXPLAIN RESULT OF q" + condition, "outcome", "stream", "partition", "offset"))
                     .as(condition)
@@ -130,6 +132,14 @@ class ReplayEquivalenceTest extends SessionFixture {
         assertThat(queryRows("COMPARE QUERY q WITH (" + sql + ") WHERE t < '2027-01-07 23:59:30'"))
                 .isEmpty();
         assertThat(notices.getLast()).isEqualTo("results that are equal: " + results.size());
+    }
+
+    private void assertReferenceResults(String sql) throws InterruptedException {
+        assertThat(queryRows(sql, "symbol", "total"))
+                .as(sql)
+                .containsExactlyInAnyOrderElementsOf(computeResults(sql, false).stream()
+                        .map(row -> row.getFirst() + "|" + row.getLast())
+                        .toList());
     }
 
     /** Returns true if a row on which {@link #FALLIBLE_SUM} fails lies in a window that satisfies {@code condition}. */

@@ -22,9 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Replaces a query whose stored windows follow the JDK's rules for a zone that has since abolished its winter time. */
 class RevisedZoneTest extends SessionFixture {
     private static final String ZONE = "America/Vancouver";
-    private static final String COUNTS = """
-            SELECT window_start, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' %s, '%s')
-            GROUP BY window_start, window_end""";
 
     @ParameterizedTest
     @ValueSource(strings = {"", "WITH ('state' = 'empty')"})
@@ -54,7 +51,9 @@ class RevisedZoneTest extends SessionFixture {
 
     private QueryEntry storeQuery(String unit, Instant cut) throws InterruptedException {
         execute(CREATE_TRADES);
-        execute("CREATE QUERY q AS " + COUNTS.formatted(unit, ZONE));
+        execute("""
+            CREATE QUERY q AS SELECT window_start, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' %s, '%s')
+            GROUP BY window_start, window_end""".formatted(unit, ZONE));
         QueryEntry entry = getQuery("q");
         LogicalPlan plan = entry.query().plan();
         var stored = new LogicalPlan((ProjectNode) removeZoneVersion(plan.root()), plan.columns());

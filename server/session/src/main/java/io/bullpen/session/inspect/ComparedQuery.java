@@ -7,6 +7,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.session.read.KeyPushdown;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
@@ -33,8 +34,8 @@ final class ComparedQuery implements AutoCloseable {
             throws InterruptedException {
         columns = plan.columns();
         commonIndexes = commonNames.stream().map(listNames(plan)::indexOf).toList();
-        List<Probe> probes =
-                Probe.listProbes(condition.selectResults(plan), base -> Probe.of(base, base, Probe.listKeys(base)));
+        List<Probe> probes = Probe.listProbes(
+                condition.selectResults(plan), base -> Probe.of(base, base, KeyPushdown.listKeys(base)));
         Collection<Expression> resultKey =
                 probes.size() == 1 ? probes.getFirst().values().values() : List.of();
         cursor = replay.openRows(

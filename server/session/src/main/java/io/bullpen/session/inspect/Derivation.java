@@ -24,6 +24,7 @@ import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.session.read.KeyPushdown;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -112,7 +113,11 @@ record Derivation(LogicalNode node, List<Span> spans) {
         return new Derivation(
                 node,
                 List.of(new Span(
-                        aggregate, 0, Probe.listKeys(aggregate), RowPosition.before(start), RowPosition.before(end))));
+                        aggregate,
+                        0,
+                        KeyPushdown.listKeys(aggregate),
+                        RowPosition.before(start),
+                        RowPosition.before(end))));
     }
 
     /** Each result has the columns of at most one row of each input. */

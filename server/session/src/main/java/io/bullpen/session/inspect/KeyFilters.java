@@ -6,11 +6,9 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.session.read.KeyPushdown;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +32,7 @@ final class KeyFilters {
         List<LogicalNode> inputs = new ArrayList<>(node.getInputs());
         Set<ColumnReference> columns = Expressions.collectColumns(predicate);
         for (int index = 0; index < inputs.size(); index++) {
-            Map<Expression, Expression> sources = mapToInput(node, index, columns);
+            Map<Expression, Expression> sources = KeyPushdown.mapToInput(node, index, columns);
             if (sources.keySet().containsAll(columns)) {
                 Expression translated = Expressions.substitute(predicate, sources);
                 LogicalNode input = filterInputs(inputs.get(index), translated);
@@ -43,27 +41,5 @@ final class KeyFilters {
             }
         }
         return node.withInputs(inputs);
-    }
-
-    /** Maps output columns of {@code node} to expressions that have the same value in every input row that affects a result. */
-    private static Map<Expression, Expression> mapToInput(
-            LogicalNode node, int inputIndex, Set<ColumnReference> columns) {
-        Map<Expression, Expression> sources = new HashMap<>();
-        if (node instanceof ProjectNode project) {
-            project.columns().forEach(column -> sources.put(column.toReference(), column.expression()));
-        } else if (node.getInputRequirements().isEmpty()) {
-            columns.stream()
-                    .filter(column -> !(node instanceof LookupJoinNode join
-                            && join.columnNames().contains(column.name())))
-                    .forEach(column -> sources.put(column, column));
-        } else {
-            List<Expression> keys = Probe.listKeys(node);
-            for (int index = 0; index < keys.size(); index++) {
-                sources.put(
-                        keys.get(index),
-                        node.getInputRequirements().get(inputIndex).groupKeys().get(index));
-            }
-        }
-        return sources;
     }
 }

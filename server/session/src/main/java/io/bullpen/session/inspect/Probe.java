@@ -4,18 +4,9 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.SessionAggregateNode;
-import io.bullpen.plan.logical.StreamJoinNode;
-import io.bullpen.plan.logical.TopNNode;
-import io.bullpen.plan.logical.UnionNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -49,17 +40,6 @@ record Probe(LogicalNode node, LogicalNode base, SequencedMap<Expression, Expres
                 .flatMap(index -> listProbes(node.getInputs().get(index), baseProbes).stream()
                         .map(probe -> probe.extendTo(node, index)))
                 .toList();
-    }
-
-    /** Returns the key of a scan or keyed operator, over its output. */
-    static List<Expression> listKeys(LogicalNode base) {
-        return switch (base) {
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _ -> List.of();
-            case WindowAggregateNode aggregate -> NamedExpression.toReferences(aggregate.keys());
-            case SessionAggregateNode sessions -> NamedExpression.toReferences(sessions.keys());
-            case OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ ->
-                base.getInputRequirements().getFirst().groupKeys();
-        };
     }
 
     static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {

@@ -47,7 +47,9 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
         if (times.isEmpty() || !times.hasEnd()) {
             return node;
         }
-        long historyNanos = Math.max(MIN_HISTORY_NANOS, computeMinHistoryNanos(node));
+        long historyNanos = RequiredHistory.boundFrames(node) != RequiredHistory.UNBOUNDED
+                ? Long.MAX_VALUE
+                : Math.max(MIN_HISTORY_NANOS, computeMinHistoryNanos(node));
         for (; historyNanos < Long.MAX_VALUE / GROWTH_FACTOR; historyNanos *= GROWTH_FACTOR) {
             long startNanos = times.minus(new TimeRange(0, historyNanos)).firstNanos();
             List<LogicalNode> inputs = new ArrayList<>(node.getInputs());
@@ -74,10 +76,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
     }
 
     /** Returns the history that {@code node} needs for any data, or {@code Long.MAX_VALUE} if no search can shorten it. */
-    private static long computeMinHistoryNanos(LogicalNode node) {
-        if (RequiredHistory.boundFrames(node) != RequiredHistory.UNBOUNDED) {
-            return Long.MAX_VALUE;
-        }
+    static long computeMinHistoryNanos(LogicalNode node) {
         return switch (node) {
             case OverNode over when over.sessionGapNanos() > 0 -> over.sessionGapNanos();
             case OverNode over ->
@@ -100,10 +99,10 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
     }
 
     /** Selects the results of {@code node} that an input row before {@code startNanos} could change. */
-    private static LogicalNode selectUncertainRows(LogicalNode node, long startNanos) {
+    static LogicalNode selectUncertainRows(LogicalNode node, long startNanos) {
         return switch (node) {
             case SessionAggregateNode sessions ->
-                new FilterNode(node, buildLessThan(sessions.windowStart(), startNanos + sessions.gapNanos()));
+                new FilterNode(node, buildLessThan(sessions.windowStart(), startNanos - 1 + sessions.gapNanos()));
             case OverNode over
             when over.sessionGapNanos() > 0 ->
                 selectFramesBelow(
@@ -114,7 +113,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                                 PhysicalOperator.TIME,
                                 PhysicalOperator.TIME.type()),
                         Frame.UNBOUNDED,
-                        startNanos + over.sessionGapNanos());
+                        startNanos - 1 + over.sessionGapNanos());
             case OverNode over -> {
                 long precedingRows = over.getTimeRequirements().frames().stream()
                         .filter(frame -> frame.unit() == Frame.Unit.ROWS)

@@ -27,7 +27,6 @@ final class LocalOutput {
     private final Queue<ByteReader> chunks = new ArrayDeque<>();
     private long rowCount;
 
-    /** {@code errorListener} receives the first error record of each chunk of errors. */
     LocalOutput(List<Column> columns, Consumer<ErrorRecord> errorListener) {
         this.decoder = new ResultDecoder(columns, LocalDataflow.OUTPUT_FORMAT);
         this.errorListener = errorListener;
@@ -40,7 +39,9 @@ final class LocalOutput {
     void addChunk(OutputChunk chunk) {
         ByteReader records = new ByteReader(chunk.records());
         if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-            errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));
+            while (records.getRemaining() > 0) {
+                errorListener.accept(ErrorRecord.decodeRecord(readValue(records)));
+            }
         } else {
             chunks.add(records);
             rowCount += chunk.rowCount();

@@ -5,6 +5,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.value.ResultCursor;
@@ -55,7 +56,8 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         long startNanos = PreviewRange.seekStart(ranges, control, maxRecordCount);
         notices.accept(describeRanges(plan, ranges, startNanos));
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
-        dataflow = new LocalDataflow(plan, startNanos, control.getCatalog());
+        var filtered = new LogicalPlan((ProjectNode) KeyPushdown.pushFilters(plan.root()), plan.columns());
+        dataflow = new LocalDataflow(filtered, startNanos, control.getCatalog());
         output = new LocalOutput(plan.columns(), ErrorRecord::failStatement);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
         maxMebibytes = MAX_MEBIBYTES;

@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -124,12 +125,22 @@ public final class Replay {
 
     /** Is {@link #openRows} for a {@code SELECT}, which fails if an evaluation error would remove a row. */
     public ResultCursor<List<@Nullable Object>> openAllRows(ProjectNode root) throws InterruptedException {
-        LogicalNode limited = new HistorySearch(this, null).limitHistory(root, TimeRange.ALL);
-        return runPlan(
-                TimeAnalysis.restrictInputTimes(limited, TimeRange.ALL),
-                NamedExpression.toReferences(root.columns()),
-                null,
-                ErrorRecord::failStatement);
+        LogicalNode limited = new HistorySearch(this, null).limitHistory(KeyPushdown.pushFilters(root), TimeRange.ALL);
+        return new RangeCursor(this, limited, NamedExpression.toReferences(root.columns()));
+    }
+
+    /** Returns the time of the last evaluation error of {@code node} before {@code endNanos}, or {@code Long.MIN_VALUE}. */
+    long findLastErrorNanos(LogicalNode node, long endNanos) throws InterruptedException {
+        AtomicLong lastNanos = new AtomicLong(Long.MIN_VALUE);
+        try (var rows = runPlan(TimeAnalysis.restrictInputTimes(node, TimeRange.ALL), List.of(), null, error -> {
+            if (error.timeNanos() < endNanos) {
+                lastNanos.accumulateAndGet(error.timeNanos(), Math::max);
+            }
+        })) {
+            // The caller selects no row before endNanos, so the first batch follows all earlier errors.
+            rows.readBatch();
+        }
+        return lastNanos.get();
     }
 
     boolean hasRows(LogicalNode node, @Nullable QueryEntry origin) throws InterruptedException {
@@ -159,7 +170,7 @@ public final class Replay {
         return false;
     }
 
-    private ResultCursor<List<@Nullable Object>> runPlan(
+    ResultCursor<List<@Nullable Object>> runPlan(
             LogicalNode node, List<Expression> values, @Nullable QueryEntry origin, Consumer<ErrorRecord> errorListener)
             throws InterruptedException {
         TimeRange outputTimes = TimeAnalysis.boundOutputTimes(node);

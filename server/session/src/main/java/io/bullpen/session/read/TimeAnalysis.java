@@ -67,13 +67,7 @@ public final class TimeAnalysis {
         TimeRange times = required.intersect(boundOutputTimes(node));
         List<LogicalNode> inputs = new ArrayList<>();
         for (LogicalNode input : node.getInputs()) {
-            TimeRange inputTimes = boundInputTimes(node, inputs.size(), times)
-                    .intersect(
-                            switch (node) {
-                                case WindowAggregateNode aggregate -> boundWholeWindows(aggregate.window(), times);
-                                case RowTopNNode topN -> boundWholeWindows(topN.window(), times);
-                                default -> TimeRange.ALL;
-                            });
+            TimeRange inputTimes = boundRequiredInputTimes(node, inputs.size(), times);
             LogicalNode restricted = restrictInputTimes(input, inputTimes);
             // A projection reports no error by itself, and GAP_FILL must directly follow its aggregate.
             boolean needsFilter =
@@ -81,6 +75,17 @@ public final class TimeAnalysis {
             inputs.add(needsFilter ? new FilterNode(restricted, inputTimes.toPredicate()) : restricted);
         }
         return node.withInputs(inputs);
+    }
+
+    /** Is {@link #boundInputTimes}, narrowed to the bounds of the windows that have results at {@code times}. */
+    static TimeRange boundRequiredInputTimes(LogicalNode node, int inputIndex, TimeRange times) {
+        return boundInputTimes(node, inputIndex, times)
+                .intersect(
+                        switch (node) {
+                            case WindowAggregateNode aggregate -> boundWholeWindows(aggregate.window(), times);
+                            case RowTopNNode topN -> boundWholeWindows(topN.window(), times);
+                            default -> TimeRange.ALL;
+                        });
     }
 
     /** Bounds the times within the windows whose results are at {@code resultTimes}. */
