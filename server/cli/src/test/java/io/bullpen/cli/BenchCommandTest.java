@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bullpen.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,23 @@ class BenchCommandTest {
         } finally {
             cluster.killNodes();
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K38", message = "highest commit latency", intermittent = true)
+    void commitsWithinTwoSecondsFromTheFirstRecord() throws IOException {
+        String command =
+                "bench --workload ../../workloads --rate 50000 --duration 5s --warm-up 0s --sync --worker-heap 1g --sample-queries 1 --json --base-port "
+                        + ProcessCluster.findBasePort();
+
+        JsonNode report = new ObjectMapper()
+                .readTree(CommandResult.runCommand(command.split(" ")).assertSuccess());
+
+        assertThat(report.at("/correctness/equals_reference").asBoolean()).isTrue();
+        assertThat(report.at("/latency/commit_max_ms").asInt())
+                .isPositive()
+                .as("highest commit latency")
+                .isLessThanOrEqualTo(2000);
     }
 
     /** Mix 3 has 500,000 keys, so its state exceeds this heap. */

@@ -83,6 +83,14 @@ public record QueryDraft(
                 : CompletableFuture.completedFuture(this);
     }
 
+    /** Is {@link #registerSchema} for a topic with results. That cannot be undone, so the statement can no longer be canceled. */
+    CompletableFuture<QueryDraft> replaceSchema(ChangeContext context, String topic) {
+        if (format.usesRegistry()) {
+            context.beginCommit();
+        }
+        return registerSchema(context, topic);
+    }
+
     QueryDraft withPartitionCount(int count) {
         return new QueryDraft(name, sql, options, plan, partitioning, format, count, schemaId);
     }

@@ -173,7 +173,8 @@ public record ChangeContext(
         return changes;
     }
 
-    void beginCommit() {
+    /** Throws if the statement is canceled, and otherwise prevents its cancellation. */
+    public void beginCommit() {
         if (!control.isDryRun()) {
             queueEntry.beginCommit();
         }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.simulation.SimulatedRegistry;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +168,26 @@ class SchemaEvolutionTest extends ClusterFixture {
 
         assertThat(countRecords("bullpen.rejected.events")).isEqualTo(1000);
         assertThat(requestedIds).as("registry requests").hasSizeLessThan(1000);
+    }
+
+    @Test
+    void completesAReplacementThatHasRegisteredItsSchema() {
+        execute("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events");
+        var statement = (Statement.CreateQuery) StatementParser.parseStatement(
+                SqlText.of("CREATE OR REPLACE QUERY names AS SELECT name AS renamed FROM events"));
+        List<CompletableFuture<?>> replacements = new ArrayList<>();
+        var result = cluster.editCatalog(editor -> {
+            replacements.add(editor.createQueries(List.of(statement), SimulatedCluster.USER, _ -> {}));
+            return replacements.getFirst();
+        });
+        var request = new RegistryTransport.Request(
+                "", new TreeMap<>(), "/subjects/bullpen.results.names-value/versions/2", null);
+        assertThat(simulator.runUntil(() -> registry.sendRequest(request).join().status() == 200, 10_000))
+                .isTrue();
+
+        assertThat(replacements.getFirst().cancel(true)).isFalse();
+
+        assertThat(simulator.awaitResult(result)).isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,24 @@
+# K38: Results take over 2 s in healthy operation
+
+- State: partly fixed
+- Test: `LatencyEstimateTest.warmsUpFromItsFirstRecordsUntilItSettles`, `isUnsettledForTwoSecondsAfterACut`; expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord`
+- Found by: the project's own record
+
+**Cold start: open.** These runs had `standard.sql` at 200,000 trades/s on a new default cluster with 8 cores.
+
+| clients | first key split | highest latency of each run, s | seconds above 2 s |
+| --- | --- | --- | --- |
+| on the same cores | at once | 6.8, 6.7, 3.5, 4.7 | 4 to 9 |
+| on other cores | at once | 2.4, 2.2 | 1 to 2 |
+| on other cores | after latency has settled | 2.1, 2.8, 3.0 | 1 to 3 |
+
+The first split cost about a second at the worst moment, so it now waits, unless the target is already missed. That **did not lower the peak**. The JIT compilers of all
+processes take 3.4 cores in the first 6 s, and every part is slow: the first graph takes 0.3 s, and a commit 0.2 to 0.8 s. The warm-up covers neither the broker, the Kafka client
+nor decoding. One through a scratch topic has not been tried.
+
+**Statements.** Once warm, the last of those runs stayed below 1.2 s while two queries were created, one merged and one dropped. Its first split took 1.8 s.
+
+**A merge during a plan change** gave 2,047 ms in a fault run. They are now at least 2 s apart.
+
+**The feed's last second** was an error of the audit. It rounded event times to milliseconds, so a row just above the last watermark counted as final,
+although only the closing `ADVANCE WATERMARK` made it so. The audit now compares that watermark exactly, which also makes its check for early results stricter.
