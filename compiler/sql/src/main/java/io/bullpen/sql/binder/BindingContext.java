@@ -43,6 +43,10 @@ final class BindingContext {
     private final Set<Expression> inexactTimes = new HashSet<>();
 
     private final IdentityHashMap<SqlSelect, DistinctOn> distinctOnClauses = new IdentityHashMap<>();
+
+    /** The terms of ORDER BY, by identity. Some are appended to the select list. */
+    private final Set<SqlNode> sortTerms = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final @Nullable Instant statementTime;
     private int generatedNameCount;
     private int scanCount;
@@ -69,6 +73,14 @@ final class BindingContext {
         return body instanceof SqlSelect select
                 ? distinctOnClauses.computeIfAbsent(select, _ -> DistinctOn.extractClause(select, order))
                 : null;
+    }
+
+    void markSortTerm(SqlNode term) {
+        sortTerms.add(term);
+    }
+
+    boolean isSortTerm(SqlNode item) {
+        return sortTerms.contains(item);
     }
 
     boolean isAsOfJoin(SqlJoin join) {

@@ -31,6 +31,7 @@ final class OrderByBinder {
 
     OrderByBinder(BindingContext context, SqlOrderBy ordered, LogicalPlan plan) {
         terms = ordered.orderList;
+        terms.stream().map(SqlNodes::unwrapSortTerm).forEach(context::markSortTerm);
         query = ordered.query instanceof SqlWith with ? with.body : ordered.query;
         columns = plan.root().columns();
         binder = new ExpressionBinder(context, NameScope.declareColumns(context, "", plan.columns()));

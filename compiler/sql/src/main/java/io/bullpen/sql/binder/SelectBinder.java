@@ -172,7 +172,8 @@ final class SelectBinder {
     private NameScope bindSelectList(ExpressionBinder binder) {
         List<NameScope.Field> fields = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
-            for (NameScope.Field field : expandItem(item, fields.size(), binder)) {
+            ExpressionBinder itemBinder = context.isSortTerm(item) ? binder.withAliases(this::findAliasedItem) : binder;
+            for (NameScope.Field field : expandItem(item, fields.size(), itemBinder)) {
                 fields.add(new NameScope.Field("", field.name(), finishExpression(item, field.expression())));
             }
             requireListLength(fields.size(), "columns");
