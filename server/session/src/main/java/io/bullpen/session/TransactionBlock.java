@@ -134,7 +134,7 @@ final class TransactionBlock {
         if (changeCounter.getAsLong() > expectedChangeCount) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "ROLLBACK cannot undo the changes since %s: each statement took effect when it ran; reverse them with other statements"
+                    "ROLLBACK cannot undo the changes since %s: each statement takes effect when it runs; reverse them with other statements"
                             .formatted(startStatement));
         }
     }

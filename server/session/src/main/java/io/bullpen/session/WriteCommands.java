@@ -75,6 +75,7 @@ final class WriteCommands {
         return user;
     }
 
+    /** Returns the number of changes that have taken effect, or may have. */
     long getChangeCount() {
         return changeCount.get();
     }
@@ -303,10 +304,16 @@ final class WriteCommands {
             T result = StatementFutures.awaitResult(pending);
             changeCount.incrementAndGet();
             return result;
+        } catch (QueryException error) {
+            if (error.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                changeCount.incrementAndGet();
+            }
+            throw error;
         } catch (InterruptedException interruption) {
             if (pending.cancel(false)) {
                 throw interruption;
             }
+            changeCount.incrementAndGet();
             throw new QueryException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                     "the statement was submitted before it was canceled, and may still take effect");

@@ -25,6 +25,7 @@ final class FakeClusterControl implements ClusterControl {
     final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
+    volatile Runnable afterUpdate = () -> {};
     volatile Hold lastHold = new Hold.Nothing();
     final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
 
@@ -74,7 +75,7 @@ final class FakeClusterControl implements ClusterControl {
                         hold instanceof Hold.Steps steps && steps.selector().test(dataflow))
                 .mapToLong(dataflow -> earliestCutsByDataflow.getOrDefault(dataflow.id(), Long.MIN_VALUE))
                 .reduce(Long.MIN_VALUE, Math::max);
-        return update.computeChanges(catalog, earliestCutNanos).thenApply(this::applyChanges);
+        return update.computeChanges(catalog, earliestCutNanos).thenApply(this::applyChanges).whenComplete((_, _) -> afterUpdate.run());
     }
 
     @Override

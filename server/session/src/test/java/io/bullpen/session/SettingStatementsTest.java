@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,21 @@ class SettingStatementsTest extends SessionFixture {
             })
     void refusesUnknownSetting(String sql) {
         assertFails(sql, SqlState.UNDEFINED_OBJECT, "SHOW ALL");
+    }
+
+    @Test
+    void refusesToRollBackAChangeWithAnUnknownOutcome() throws InterruptedException {
+        execute("CREATE TABLE lots (lot INT PRIMARY KEY); BEGIN; SAVEPOINT a");
+        assertFails("INSERT INTO missing VALUES (1)", SqlState.UNDEFINED_TABLE, "missing");
+        execute("ROLLBACK TO a");
+        control.afterUpdate = () -> {
+            throw new QueryException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "lost its leadership");
+        };
+        assertFails("INSERT INTO lots VALUES (1)", SqlState.STATEMENT_COMPLETION_UNKNOWN, "leadership");
+
+        assertFails("ROLLBACK TO a", SqlState.FEATURE_NOT_SUPPORTED, "cannot undo");
+        assertFails("ROLLBACK", SqlState.FEATURE_NOT_SUPPORTED, "cannot undo");
+        assertThat(queryRows("SELECT * FROM lots")).containsExactly("1");
     }
 
     @Test
