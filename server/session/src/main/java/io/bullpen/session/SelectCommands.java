@@ -55,6 +55,9 @@ final class SelectCommands {
     /** The primary key and the map entry by which the newest version of a reference row is found. */
     private static final int REFERENCE_ROW_BYTES = 128;
 
+    /** The budget counts whole mebibytes. With this added, it rounds up what a reader retains beyond 64 KiB. */
+    private static final int REFERENCE_ROUNDING_BYTES = (1 << 20) - (64 << 10);
+
     /** Covers the replays of a statement, and the boxed rows or keys that it holds besides. */
     private static final int INSPECTION_MEBIBYTES = QueryPreview.MAX_MEBIBYTES + 48;
 
@@ -162,8 +165,7 @@ final class SelectCommands {
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         if (select.needsOperators()) {
             mebibytes = QueryPreview.MAX_MEBIBYTES;
-        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()
-                && !catalog.references().containsKey(source.name())) {
+        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
             mebibytes = 0;
         }
         return budget.openGrowingCursor(mebibytes, reservation -> {
@@ -181,7 +183,7 @@ final class SelectCommands {
 
     private static ResultCursor<List<@Nullable Object>> openReferenceRows(
             ReferenceEntry reference, LongConsumer reservation) {
-        reservation.accept(REFERENCE_ROW_BYTES * reference.boundRowCount());
+        reservation.accept(REFERENCE_ROUNDING_BYTES + REFERENCE_ROW_BYTES * reference.boundRowCount());
         Iterator<List<@Nullable Object>> rows = reference.iterateNewestRows();
         return () -> {
             List<List<@Nullable Object>> batch = new ArrayList<>();

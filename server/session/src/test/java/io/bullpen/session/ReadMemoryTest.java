@@ -3,6 +3,11 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import io.bullpen.session.value.ResultCursor;
+import io.bullpen.sql.SqlText;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.value.MemoryCharge;
 import java.util.stream.Collectors;
@@ -41,6 +46,38 @@ class ReadMemoryTest extends SessionFixture {
         assertThat(queryRows("SELECT * FROM q ORDER BY id DESC LIMIT 2", "id")).containsExactly("1099", "1098");
     }
 
+    @Test
+    void sortsASmallReferenceTableWhileOtherReadersHoldTheBudget() throws InterruptedException {
+        loadSymbols(24);
+
+        try (var cursor = openCursor("SELECT * FROM symbols ORDER BY symbol", new ReadBudget(0))) {
+            assertThat(cursor.readBatch()).hasSize(24);
+        }
+    }
+
+    @Test
+    void reservesAMebibyteForAReferenceCursorThatRetainsLess() throws InterruptedException {
+        loadSymbols(1000);
+        ReadBudget budget = new ReadBudget(1);
+
+        try (var cursor = openCursor("SELECT * FROM symbols", budget)) {
+            assertThat(cursor.readBatch()).hasSize(1000);
+            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget)).hasMessageContaining("another 1 MiB");
+        }
+    }
+
+    private void loadSymbols(int rowCount) throws InterruptedException {
+        execute(CREATE_SYMBOLS);
+        copyData(
+                "COPY symbols FROM STDIN WITH (FORMAT csv)",
+                IntStream.range(0, rowCount).mapToObj("S%d,x,1\n"::formatted).collect(Collectors.joining()));
+    }
+
+    private ResultCursor<?> openCursor(String sql, ReadBudget budget) throws InterruptedException {
+        var commands = new SelectCommands(control, log, Namespace.DEFAULT, () -> Instant.EPOCH, budget, notices::add);
+        return ((Result.Rows) commands.prepareSelect(SqlText.of(sql)).action().execute()).cursor();
+    }
+
     private void appendResults(int rowCount, String symbol) throws InterruptedException {
         execute("CREATE QUERY q WITH ('partitions' = 1) AS SELECT 1 AS id, symbol FROM trades");
         for (int id = 0; id < rowCount; id++) {
@@ -68,10 +105,7 @@ class ReadMemoryTest extends SessionFixture {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT * FROM symbols", "SUBSCRIBE wide FROM EARLIEST"})
     void keepsABatchWithinTheReservationOfItsReader(String sql) throws InterruptedException {
-        execute(CREATE_SYMBOLS);
-        copyData(
-                "COPY symbols FROM STDIN WITH (FORMAT csv)",
-                IntStream.range(0, 20_000).mapToObj("S%d,x,1\n"::formatted).collect(Collectors.joining()));
+        loadSymbols(20_000);
         String columns = IntStream.range(0, 200).mapToObj("1 AS c%d"::formatted).collect(Collectors.joining(", "));
         execute("CREATE QUERY wide WITH ('format' = 'avro', 'partitions' = 1) AS SELECT %s FROM trades"
                 .formatted(columns));
