@@ -62,6 +62,7 @@ final class DemandEstimator {
     private double backlogThroughput;
 
     private long lastNeededMillis;
+    private int minTaskCount;
 
     DemandEstimator(Scheduler clock) {
         this.clock = clock;
@@ -71,6 +72,11 @@ final class DemandEstimator {
     /** Returns the demand of a dataflow without measurements. Its first hours may be quiet, so a high rate is assumed. */
     TaskDemand createInitial(int taskCount) {
         return new TaskDemand(taskCount, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
+    }
+
+    /** Sets the demand of state that no sample includes, because it is saved. */
+    void setMinTaskCount(int taskCount) {
+        minTaskCount = taskCount;
     }
 
     void addSample(LoadSample sample) {
@@ -120,7 +126,7 @@ final class DemandEstimator {
     }
 
     private int chooseTaskCount(int currentCount, double peakCores, long threadCount) {
-        double load = Math.max(CPU_HEADROOM * peakCores, MEMORY_HEADROOM * stateShares);
+        double load = Math.max(minTaskCount, Math.max(CPU_HEADROOM * peakCores, MEMORY_HEADROOM * stateShares));
         // A cluster that cannot hold two copies of the demand may run two of half that size.
         int neededCount = Math.max(roundUp(load), backlogTaskCount * (threadCount < 2L * backlogTaskCount ? 2 : 1));
         int sufficientCount =

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.adaptation;
 
+import java.util.stream.Stream;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -61,6 +63,26 @@ public final class ParallelismAdapter {
                 .toList());
     }
 
+    /**
+     * A query that is suspended for lack of room needs more threads than it had, and a copy may get only half of the
+     * demand. The catch-up dataflow in which a query resumes needs those threads before its first sample.
+     */
+    private static int computeSavedStateDemand(Catalog catalog, DataflowEntry dataflow) {
+        Stream<DataflowEntry> group = catalog.dataflows().values().stream()
+                .filter(other -> other.getGroup().equals(dataflow.getGroup()));
+        if (dataflow.primary()) {
+            return group.flatMap(other -> catalog.listQueries(other.id()).stream())
+                    .filter(QueryEntry::isCurrent)
+                    .mapToInt(entry -> 2 * entry.insufficientThreadCount() + 1)
+                    .reduce(0, Math::max);
+        }
+        boolean restoresState = catalog.listQueries(dataflow.id()).stream()
+                .anyMatch(entry -> entry.transfer().source() != null);
+        return group.filter(other -> restoresState && other.primary())
+                .mapToInt(catalog::getAutomaticTaskDemand)
+                .reduce(0, Math::max);
+    }
+
     private TaskDemand reviseDemand(Catalog catalog, DataflowEntry dataflow, PlanCosts costs) {
         DemandEstimator estimator = estimatorsByDataflow.computeIfAbsent(dataflow.id(), _ -> new DemandEstimator(term));
         ClusterStatus status = control.getStatus();
@@ -68,6 +90,7 @@ public final class ParallelismAdapter {
             estimator.addSample(LoadSample.sumTasks(
                     term.getElapsedMillis(), status.listTasks(dataflow), status.findCommittedNanos(dataflow)));
         }
+        estimator.setMinTaskCount(computeSavedStateDemand(catalog, dataflow));
         return estimator.reviseDemand(
                 Objects.requireNonNullElseGet(
                         catalog.getPlan(dataflow.id()).demand(),

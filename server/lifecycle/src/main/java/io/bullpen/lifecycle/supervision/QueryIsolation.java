@@ -62,7 +62,10 @@ record QueryIsolation(LogService log, Namespace namespace) {
         });
     }
 
-    /** An operator that all of several queries share is a part of the dataflow, which then keeps being restarted. */
+    /**
+     * An operator that all of several queries share is a part of the dataflow, which then keeps being restarted, unless its
+     * state does not fit: each restart would exhaust the workers' memory again.
+     */
     private static SortedMap<String, String> findReasons(
             List<QueryEntry> entries, List<NodeMessage.GenerationFailure> failures) {
         Set<String> runningTopics = collectTopics(entries, entry -> !entry.hasRecordedEnd());
@@ -72,7 +75,7 @@ record QueryIsolation(LogService log, Namespace namespace) {
                     entries,
                     entry -> entry.topic().equals(failure.topic())
                             || failure.queryIds().contains(entry.query().id()));
-            if (topics.size() == 1 || !topics.containsAll(runningTopics)) {
+            if (topics.size() == 1 || failure.memoryExhausted() || !topics.containsAll(runningTopics)) {
                 topics.forEach(topic -> reasonsByTopic.put(topic, failure.message()));
             }
         }

@@ -81,6 +81,53 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
+    void resumesAQueryAlthoughTheOthersNeedNoTaskOnTheNewWorker() {
+        startCluster("off");
+        execute("CREATE QUERY small AS SELECT name FROM events WHERE name = 'k0'");
+        cluster.startWorker("second", 2);
+        runFeed(5000);
+        for (int round = 0; round < 18; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        // After five minutes, the task demand has fallen to what the running queries need.
+        simulator.runFor(320_000);
+        assertThat(getProgress("totals").formatState()).isEqualTo("suspended");
+
+        cluster.startWorker("third", 2);
+        cluster.startWorker("fourth", 2);
+        runFeed(50_000);
+
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void failsAllQueriesIfTheyShareTheStateThatDoesNotFit() throws IOException {
+        Files.delete(directory.resolve("spill"));
+        startClusterWithoutQuery("off");
+        List<String> queries = List.of("totals", "twin");
+        queries.forEach(name -> execute("CREATE QUERY %s AS %s".formatted(name, TOTALS)));
+        for (int round = 0; round < 15; round++) {
+            appendKeys(500, 4000 + round);
+            runFeed(500);
+        }
+        runFeed(8000);
+
+        cluster.getProcess("worker").kill();
+        blockSpillDirectory();
+        cluster.startWorker("worker", 1);
+        runFeed(40_000);
+        assertThat(queries).map(name -> getProgress(name).formatState()).containsOnly("failed");
+
+        Files.delete(directory.resolve("spill"));
+        queries.forEach(name -> execute("ALTER QUERY %s RESUME".formatted(name)));
+        runFeed(15_000);
+        queries.forEach(this::assertOutputIsCurrent);
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void failsTheLargestQueryIfItsCheckpointFitsNeitherTheMemoryNorTheDisk() throws IOException {
         Files.delete(directory.resolve("spill"));
         startCluster("off");
