@@ -75,7 +75,9 @@ final class FakeClusterControl implements ClusterControl {
                         hold instanceof Hold.Steps steps && steps.selector().test(dataflow))
                 .mapToLong(dataflow -> earliestCutsByDataflow.getOrDefault(dataflow.id(), Long.MIN_VALUE))
                 .reduce(Long.MIN_VALUE, Math::max);
-        return update.computeChanges(catalog, earliestCutNanos).thenApply(this::applyChanges).whenComplete((_, _) -> afterUpdate.run());
+        return update.computeChanges(catalog, earliestCutNanos)
+                .thenApply(this::applyChanges)
+                .whenComplete((_, _) -> afterUpdate.run());
     }
 
     @Override

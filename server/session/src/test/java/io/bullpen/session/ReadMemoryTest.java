@@ -3,16 +3,16 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import io.bullpen.session.value.ResultCursor;
-import io.bullpen.sql.SqlText;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.value.MemoryCharge;
+import io.bullpen.session.value.ResultCursor;
+import io.bullpen.sql.SqlText;
+import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,7 +62,8 @@ class ReadMemoryTest extends SessionFixture {
 
         try (var cursor = openCursor("SELECT * FROM symbols", budget)) {
             assertThat(cursor.readBatch()).hasSize(1000);
-            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget)).hasMessageContaining("another 1 MiB");
+            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget))
+                    .hasMessageContaining("another 1 MiB");
         }
     }
 

@@ -304,7 +304,8 @@ class ReadStatementsTest extends SessionFixture {
         assertThat(queryRows("SELECT -n AS n, 0 AS z FROM q ORDER BY n + z")).containsExactly("-1|0", "-2|0");
         assertThat(queryRows("SELECT -n AS n, COUNT(*) AS z FROM q GROUP BY n ORDER BY n + z"))
                 .containsExactly("-1|1", "-2|1");
-        assertThat(queryRows("SELECT -n AS n, -2 * n AS z FROM q ORDER BY n - z")).containsExactly("-1|-2", "-2|-4");
+        assertThat(queryRows("SELECT -n AS n, -2 * n AS z FROM q ORDER BY n - z"))
+                .containsExactly("-1|-2", "-2|-4");
     }
 
     @Test

@@ -1,10 +1,9 @@
 package io.bullpen.cluster.adaptation;
 
-import java.util.stream.Stream;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.TaskDemand;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

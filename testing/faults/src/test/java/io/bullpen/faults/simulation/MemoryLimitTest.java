@@ -57,6 +57,23 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
+    @ExpectedFailure(bug = "K28a", message = "generation after the burst")
+    void suspendsQueriesWithoutARestartIfABurstFillsTheMemory() {
+        startClusterWithSixQueries();
+        execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
+        runFeed(3000);
+        int generation = getGenerationNumber("small");
+        appendKeys(5000, 1000);
+        runFeed(40_000);
+
+        assertOutputIsCurrent("small");
+        assertOutputEqualsReference();
+        assertThat(getGenerationNumber("small"))
+                .as("generation after the burst")
+                .isEqualTo(generation);
+    }
+
+    @Test
     void resumesQueriesThatTheSurvivorsOfAFailureCouldNotHold() {
         startClusterWithSixQueries();
         cluster.startWorker("second", 2);

@@ -1,0 +1,11 @@
+# K28a: Without a disk, a burst of state restarts the dataflow before a query is suspended
+
+- State: open
+- Test: expected failure `MemoryLimitTest.suspendsQueriesWithoutARestartIfABurstFillsTheMemory`
+- Found by: `MemoryLimitTest.suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit`, with other timing
+
+That test's scenario restarted once in 3 of 24 runs with different seeds and burst times, so a change of timing can fail it. Each time, `PageStore.addColdPage` had no disk, and the account was
+overdrawn by 56% to 104% before the suspension had freed anything. The page was output twice, and evicted keys once. After the restart one query was suspended, as in the other runs.
+With the larger burst of the expected failure, the small query recovers and the output equals the reference.
+
+No fix was tried. A larger overdraft would exhaust the heap instead. Steps would have to wait for memory, but a suspension needs steps to reach its cut.
