@@ -153,7 +153,8 @@ public final class CutTimes {
         List<Long> newDelays = ResultTiming.listDelayNanos(newPlan.root());
         return oldDelays.size() == newDelays.size()
                 ? IntStream.range(0, oldDelays.size()).anyMatch(index -> newDelays.get(index) > oldDelays.get(index))
-                : !haveMatchingBranches(oldPlan, newPlan, ResultTiming::listDelayNanos)
+                : (!haveMatchingBranches(oldPlan, newPlan, ResultTiming::listDelayNanos)
+                                || haveAmbiguousBranches(oldPlan, newPlan))
                         && Collections.max(newDelays) > Collections.min(oldDelays);
     }
 
@@ -172,6 +173,27 @@ public final class CutTimes {
     /** Is {@link #haveEqualSessionGaps} for everything that determines the ends of sessions. */
     public static boolean haveEqualSessions(LogicalPlan oldPlan, LogicalPlan newPlan) {
         return haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranches);
+    }
+
+    /**
+     * Returns true if branches with different delays or sessions are added or removed while another one changes. Equal delays
+     * alone would take the changed branch for one that stays.
+     */
+    public static boolean haveAmbiguousBranches(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return (changesCountOfUnequalBranches(oldPlan, newPlan, ResultTiming::listDelayNanos)
+                        || changesCountOfUnequalBranches(oldPlan, newPlan, SessionSignature::describeBranches))
+                && !haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranchResults);
+    }
+
+    private static boolean changesCountOfUnequalBranches(
+            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<?>> property) {
+        List<?> oldValues = property.apply(oldPlan.root());
+        List<?> newValues = property.apply(newPlan.root());
+        return oldValues.size() != newValues.size()
+                && Stream.concat(oldValues.stream(), newValues.stream())
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** Returns the time of the first row from {@code originNanos} on which the results from {@code timeNanos} can depend. */

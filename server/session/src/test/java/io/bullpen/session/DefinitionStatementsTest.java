@@ -197,7 +197,39 @@ class DefinitionStatementsTest extends SessionFixture {
             assertFails(replacement, SqlState.FEATURE_NOT_SUPPORTED, "of its sessions");
         }
         execute((statement + " UNION ALL " + sessions).formatted("plain", "", 5, filter, 7, "", 10));
-        execute(statement.formatted("plain", filter, 7, "", 10).replace("COUNT(*)", "COUNT(*) + 1"));
+        execute(statement.formatted("plain", filter, 7, "", 10));
+        assertFails(
+                "CREATE OR REPLACE QUERY filtered AS "
+                        + sessions.formatted("", 10).replace("COUNT(*)", "COUNT(*) + 1"),
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "add or remove a branch and change another");
+        execute(statement.formatted("filtered", filter, 5, "", 10).replace("COUNT(*)", "COUNT(*) + 1"));
+    }
+
+    @Test
+    void refusesADelayChangeThatResemblesAnAddedOrRemovedBranch() throws InterruptedException {
+        execute("CREATE QUERY q AS " + formatMarkouts("x5 y20"));
+
+        for (String branches : List.of("x20", "x20 z5 y20")) {
+            assertFails(
+                    "CREATE OR REPLACE QUERY q AS " + formatMarkouts(branches),
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "add or remove a branch and change another");
+            assertFails(
+                    "CREATE OR REPLACE QUERY q WITH ('state' = 'empty') AS " + formatMarkouts(branches),
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "would be repeated");
+        }
+        for (String branches : List.of("z10 x5 y20", "y20", "x5 y20")) {
+            execute("CREATE OR REPLACE QUERY q AS " + formatMarkouts(branches));
+        }
+    }
+
+    /** Each of {@code branches} is a letter and a join delay in seconds. */
+    private static String formatMarkouts(String branches) {
+        return branches.replace(" ", " UNION ALL ").replaceAll("([a-z])(\\d+)", """
+                SELECT '$1' AS branch, a.symbol, b.ts FROM trades a
+                ASOF LEFT JOIN trades b ON a.symbol = b.symbol AND a.ts + INTERVAL '$2' SECOND >= b.ts""");
     }
 
     @Test

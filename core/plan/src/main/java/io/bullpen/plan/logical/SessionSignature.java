@@ -3,8 +3,11 @@ package io.bullpen.plan.logical;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +33,37 @@ public final class SessionSignature {
                         .flatMap(input -> describeBranches(input).stream())
                         .toList();
         };
+    }
+
+    /** Returns the rows and the values of each union branch of {@code node}, by which a replacement recognizes an unchanged one. */
+    public static List<Object> describeBranchResults(LogicalNode node) {
+        return describeBranchValues(node, List.of());
+    }
+
+    /** If {@code values} is empty, the columns of the next projection take its place. */
+    private static List<Object> describeBranchValues(LogicalNode node, List<Expression> values) {
+        if (node instanceof ProjectNode project) {
+            Map<Expression, Expression> definitions = new LinkedHashMap<>();
+            project.columns().forEach(column -> definitions.put(column.toReference(), column.expression()));
+            return describeBranchValues(
+                    project.input(),
+                    values.isEmpty()
+                            ? List.copyOf(definitions.values())
+                            : Expressions.substituteAll(values, definitions));
+        }
+        if (!containsUnion(node)) {
+            return List.of(List.of(
+                    describeRows(node),
+                    values.stream().map(value -> describeValue(node, value)).toList()));
+        }
+        List<Expression> inputValues = node instanceof UnionNode || node instanceof FilterNode ? values : List.of();
+        return node.getInputs().stream()
+                .flatMap(input -> describeBranchValues(input, inputValues).stream())
+                .toList();
+    }
+
+    private static boolean containsUnion(LogicalNode node) {
+        return node instanceof UnionNode || node.getInputs().stream().anyMatch(SessionSignature::containsUnion);
     }
 
     private static Object describeRows(LogicalNode node) {

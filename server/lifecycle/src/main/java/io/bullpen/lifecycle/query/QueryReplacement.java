@@ -127,6 +127,12 @@ final class QueryReplacement {
                     "a replacement of a query cannot change the joins, the keys or the filters of its sessions, because open sessions would be"
                             + " omitted or repeated; add WITH ('state' = 'empty') to accept that");
         }
+        if (CutTimes.haveAmbiguousBranches(oldPlan, draft.plan())) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a replacement cannot both add or remove a branch and change another if their join delays or sessions differ;"
+                            + " make the second change after the first has applied");
+        }
     }
 
     private static void checkResetDelays(ChangeContext context, LogicalPlan oldPlan, LogicalPlan newPlan) {
