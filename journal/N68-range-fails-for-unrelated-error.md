@@ -12,3 +12,5 @@ keys whose selected results could depend on a row at the error's time, and start
 Ignoring the errors in the history would bring K17a back. The test also showed that `HistorySearch` took a session for uncertain if it began exactly one gap after the last excluded time.
 
 Cost: a range with an error in its history replays it several times. [N68a](N68a-unused-error-below-nested-frames.md) has the cases that still fail.
+
+The script passes after the fix.

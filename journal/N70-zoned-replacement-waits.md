@@ -10,3 +10,5 @@ A regression of N39. The stored plan keeps the JDK's rules and the replacement h
 That also covers a rebuild that is accepted just before the rules diverge and catches up after it, which still waits.
 
 Switching at once would overlap or omit an hour, which is N39. Cost: during those months the query has to be dropped and created again, also for `apply`. The test of the refusal is skipped on a JDK that has the revised rules.
+
+The script expects the replacement to be accepted. A copy that requires the refusal, and the right windows after the query is created again, passes.

@@ -9,3 +9,5 @@ K36's fix limited the number of waiting rows, and assumed 40 bytes for any value
 `DeferredRows` now limits bytes, and counts two for each character. `OrderedScanTest.returnsTheSameRecordsIfFewRowsMayWait` has its limits in bytes instead of rows, with the same assertions.
 
 Cost: `verify` reads such records several times.
+
+The script passes after the fix.

@@ -9,3 +9,5 @@
 The check now compares the gap, the rows and the keys of each branch in order, like the check of join delays. Adding or removing a branch still works.
 
 Cost: reordering branches with different sessions needs `'state' = 'empty'`.
+
+The script passes after the fix.

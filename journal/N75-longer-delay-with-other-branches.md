@@ -10,3 +10,5 @@
 If the delays or the sessions differ between branches, those that stay must now have the same rows and values. Otherwise the replacement is refused, or with `'state' = 'empty'` treated as a longer delay.
 
 Cost: adding such a branch and changing another takes two statements. Equally many branches still correspond in their order, as documented.
+
+The script passes after the fix.
