@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param intermediateEnds by ID, the ends that the versions between that one and the current one had
  * @param reported true if a statement has failed because of it, so that the next one tries to complete the output again
  * @param followsDrop true if the query was dropped before it failed. It is {@code reported} once no attempt is due any more.
+ * @param stalledWriterIds the writers whose last transactions may not have ended in the topic
  */
 @Stored("QueryFailure")
 public record QueryFailure(
@@ -42,7 +43,10 @@ public record QueryFailure(
         @Stored(value = "reported", defaultJson = "false") boolean reported,
 
         @Stored(value = "followsDrop", defaultJson = "false")
-        boolean followsDrop)
+        boolean followsDrop,
+
+        @Stored(value = "stalledWriterIds", defaultJson = "[]")
+        List<String> stalledWriterIds)
         implements CatalogChange {
 
     public QueryFailure markReported() {
@@ -56,7 +60,23 @@ public record QueryFailure(
                 plannedEndNanos,
                 intermediateEnds,
                 /* reported= */ true,
-                followsDrop);
+                followsDrop,
+                stalledWriterIds);
+    }
+
+    public QueryFailure withStalledWriters(List<String> writerIds) {
+        return new QueryFailure(
+                topic,
+                reason,
+                startNanos,
+                lastVersionId,
+                topicDeleted,
+                positions,
+                plannedEndNanos,
+                intermediateEnds,
+                reported,
+                followsDrop,
+                writerIds);
     }
 
     /** Returns true if the leader must complete the output, because no statement can name the dropped query. */

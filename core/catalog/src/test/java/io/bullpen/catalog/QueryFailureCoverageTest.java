@@ -19,7 +19,8 @@ class QueryFailureCoverageTest {
             QueryEntry.NO_END,
             new TreeMap<>(),
             /* reported= */ false,
-            /* followsDrop= */ false);
+            /* followsDrop= */ false,
+            List.of());
 
     @ParameterizedTest
     @CsvSource({"7, 10, true", "8, 10, false", "8, 11, true", "8, 20, true", "8, 21, false"})

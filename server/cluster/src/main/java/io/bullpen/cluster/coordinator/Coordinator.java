@@ -29,6 +29,7 @@ import io.bullpen.cluster.source.SideOutputMover;
 import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.cluster.source.TopicMonitor;
 import io.bullpen.cluster.storage.CatalogCompactor;
+import io.bullpen.cluster.storage.StalledWriterFencer;
 import io.bullpen.cluster.storage.StorageCollector;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -323,6 +324,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new MarkRecorder(this, environment.log(), newTerm).start();
         supervisor.startDuties(this, latency, newTerm);
         new CatalogCompactor(this, catalogLog, newTerm).start();
+        new StalledWriterFencer(this, environment.log(), environment.namespace(), newTerm).start();
         new StorageCollector(environment, writer, this::getStatus, newTerm).start();
     }
 

@@ -41,7 +41,7 @@ public record GenerationWriters(LogService log, Namespace namespace) {
                 .toList());
     }
 
-    private List<String> listWriterIds(DataflowEntry dataflow) {
+    List<String> listWriterIds(DataflowEntry dataflow) {
         Generation next = dataflow.proposeGeneration();
         int lastActive = next.recovery().generationNumber();
         List<String> ids = new ArrayList<>();

@@ -1,11 +1,13 @@
 package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
@@ -44,7 +46,11 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
                                 dataflow.id(),
                                 recovery,
                                 addTopicFailures(failures, dataflow, unavailableTopics))
-                        .thenApply(queryChanges -> new Preparation(recovery, null, queryChanges)))
+                        .thenApply(queryChanges -> new Preparation(
+                                recovery,
+                                null,
+                                queryChanges.andThen(
+                                        changes -> addStalledWriters(changes, dataflow, unavailableTopics)))))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
 
@@ -57,6 +63,15 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     @Override
     public CompletableFuture<Void> deleteStorage(int dataflowId) {
         return log.deleteTopic(namespace.getCheckpointTopic(dataflowId));
+    }
+
+    private List<CatalogChange> addStalledWriters(
+            List<CatalogChange> changes, DataflowEntry dataflow, Set<String> unavailableTopics) {
+        return changes.stream()
+                .map(change -> change instanceof QueryFailure failure && unavailableTopics.contains(failure.topic())
+                        ? failure.withStalledWriters(new GenerationWriters(log, namespace).listWriterIds(dataflow))
+                        : change)
+                .toList();
     }
 
     /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */

@@ -124,7 +124,8 @@ record FailedQuery(
                 first.endNanos(),
                 collectIntermediateEnds(catalog, first, unfinished),
                 /* reported= */ false,
-                /* followsDrop= */ QueryLineage.of(catalog, first).findCurrent().isEmpty() && !isAbandoned(catalog));
+                /* followsDrop= */ QueryLineage.of(catalog, first).findCurrent().isEmpty() && !isAbandoned(catalog),
+                /* stalledWriterIds= */ List.of());
     }
 
     private boolean isAbandoned(Catalog catalog) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
@@ -73,6 +75,28 @@ class QueryFailureTest extends ClusterFixture {
         runFeed(10_000);
         assertOutputEqualsReference();
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void endsATransactionWhoseMarkerWasDroppedWhileItsTopicLackedReplicas() {
+        DataflowEntry dataflow = getProgress("sums").progress().dataflow();
+        log.setAvailable(TOPIC, false);
+        assertFailsAlone("sums", "min.insync.replicas");
+
+        log.setAvailable(TOPIC, true);
+        log.openTransaction(
+                Namespace.DEFAULT.getOutputWriterId(
+                        dataflow.id(), dataflow.generation().number(), 0),
+                new LogPartition(TOPIC, 0));
+        runFeed(10_000);
+
+        assertThat(log.readCommitted(new LogPartition(TOPIC, 0), 0).nextOffset())
+                .isEqualTo(log.listOffsets(TOPIC).getFirst().end());
+        execute("ALTER QUERY sums RESUME");
+        runFeed(10_000);
+        simulator.runFor(3000);
+        assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+        assertOutputEqualsReference();
     }
 
     /** The feed has 20 events per second, and {@code totals} has a row for each. */

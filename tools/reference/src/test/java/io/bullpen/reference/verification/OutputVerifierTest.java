@@ -242,7 +242,8 @@ class OutputVerifierTest {
                 QueryEntry.NO_END,
                 new TreeMap<>(),
                 /* reported= */ false,
-                /* followsDrop= */ false));
+                /* followsDrop= */ false,
+                List.of()));
 
         assertFailure(VerificationOptions.IN_MEMORY, "\"lost\" was not compared");
         assertThat(verifyOutput(VerificationOptions.IN_MEMORY.withQueries(List.of("prices")))
@@ -264,7 +265,8 @@ class OutputVerifierTest {
                 QueryEntry.NO_END,
                 new TreeMap<>(),
                 /* reported= */ false,
-                /* followsDrop= */ false));
+                /* followsDrop= */ false,
+                List.of()));
         commitOutput("9 10 11");
         assertFailure(VerificationOptions.IN_MEMORY, "is missing", formatRow("12"));
 
