@@ -90,7 +90,10 @@ class AuditTest extends ClusterFixture {
                 .toList();
         ReplayMark changed = new ReplayMark(checkpoint.dataflowId(), checkpoint.timeNanos(), points);
 
-        assertThat(store.runAudit(simulator, new AuditSnapshot(getCatalog(), List.of(changed)), AuditPeriod.UNBOUNDED)
+        assertThat(store.runAudit(
+                                simulator,
+                                new AuditSnapshot(getCatalog(), List.of(changed), Map.of()),
+                                AuditPeriod.UNBOUNDED)
                         .listProblems())
                 .hasSize(2)
                 .allMatch(problem -> problem.contains("the engine's counts differ from the log"));
@@ -245,6 +248,61 @@ class AuditTest extends ClusterFixture {
     }
 
     @Test
+    void failsForALostRangeWhenALaterTableBeginsWithARejectedRecord() {
+        AuditPeriod lost = new AuditPeriod(getNowNanos() - 4_000_000_000L, getNowNanos() - 2_000_000_000L);
+        recreateSourceTopic();
+        resumeAfterGap();
+        createHistoryTable();
+        log.appendRecord(new LogPartition("history", 0), null, ByteSlice.ofUtf8("{"), Map.of());
+        execute("CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM history");
+        runHistoryFeed(3000);
+
+        assertThat(runAudit(lost).formatText()).contains("FAILED: no checkpoint covers");
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).listProblems()).isEmpty();
+    }
+
+    @Test
+    void failsForARangeInAGapAlthoughAnotherTableHasRecords() {
+        createHistoryTable();
+        execute("CREATE QUERY names AS SELECT name FROM history");
+        runHistoryFeed(3000);
+        AuditPeriod earlier = new AuditPeriod(Long.MIN_VALUE, getNowNanos());
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        long startNanos = getNowNanos();
+        appendHistory(0);
+        runFeed(2000);
+        AuditPeriod lost = new AuditPeriod(startNanos, getNowNanos() - 1_000_000_000L);
+        cluster.startWorker("replacement", 1);
+        recreateSourceTopic();
+        resumeAfterGap();
+        runHistoryFeed(3000);
+
+        assertThat(runAudit(lost).listProblems()).singleElement().asString().contains("in a gap of events");
+        assertThat(runAudit(earlier).listProblems()).isEmpty();
+    }
+
+    @Test
+    void requiresALateRecordThatAStalledJoinHasCommitted() {
+        commitLateHistoryInStalledJoin();
+
+        assertAuditRequiresLateHistory(AuditPeriod.UNBOUNDED);
+    }
+
+    @Test
+    void countsARecordAsUnauditedUntilItsSideOutputIsCommitted() {
+        commitLateHistoryInStalledJoin();
+        AuditSnapshot committed = readSnapshot(getCatalog());
+        AuditSnapshot uncommitted = new AuditSnapshot(committed.catalog(), committed.checkpoints(), Map.of());
+
+        AuditReport before = store.runAudit(simulator, uncommitted, AuditPeriod.UNBOUNDED);
+        AuditReport after = store.runAudit(simulator, committed, AuditPeriod.UNBOUNDED);
+
+        assertThat(before.listProblems()).isEmpty();
+        assertThat(before.unauditedOffsetCount()).isEqualTo(after.unauditedOffsetCount() + 1);
+    }
+
+    @Test
     void assignsARowToOneRangeOrNamesItIfItsTimeIsNull() {
         String sparseTime = "CASE WHEN name = 'k0' THEN event_time END AS sparse_time";
         execute("CREATE QUERY two_times AS SELECT %s, event_time FROM events".formatted(sparseTime));
@@ -367,6 +425,26 @@ class AuditTest extends ClusterFixture {
                 CREATE TABLE history (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
                 WITH ('connector' = 'kafka', 'topic' = 'history', 'format' = 'json', 'idle-timeout' = '1h')
                 """);
+    }
+
+    /** The join owns the side outputs of {@code history}, and takes no checkpoint while {@code events} is idle. */
+    private void commitLateHistoryInStalledJoin() {
+        createHistoryTable();
+        execute("""
+                CREATE QUERY joined WITH ('start' = 'earliest') AS SELECT h.name
+                FROM history h ASOF LEFT JOIN events e ON h.name = e.name AND h.event_time >= e.event_time""");
+        execute("CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM history");
+        runHistoryFeed(5000);
+        appendHistory(1);
+        runHistoryFeed(5000);
+        assertThat(countRecords("bullpen.late.history")).isEqualTo(1);
+    }
+
+    private void runHistoryFeed(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            appendHistory(0);
+            simulator.runFor(100);
+        }
     }
 
     private void appendHistory(long ageMinutes) {

@@ -44,7 +44,7 @@ public final class Auditor {
                 (hasReaders ? otherProblems : warnings).add(replacement.get());
                 continue;
             }
-            StreamAuditor auditor = new StreamAuditor(store, namespace, catalog, stream, checkpoints);
+            StreamAuditor auditor = new StreamAuditor(store, namespace, snapshot, stream);
             List<ReplayMark> allMarks = new ArrayList<>();
             for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {
                 partitions.addAll(auditor.auditDataflow(marks, period));
@@ -54,6 +54,7 @@ public final class Auditor {
             partitions.addAll(auditor.auditUncountedOffsets(allMarks, period));
             warnings.addAll(auditor.listUncountedRetentionWarnings());
             otherProblems.addAll(auditor.listImpossibleRecords());
+            auditor.explainLostPeriod(partitions, period).ifPresent(otherProblems::add);
             unauditedOffsetCount += auditor.countUnauditedOffsets();
         }
         catalog.dataflows().values().stream()

@@ -10,8 +10,8 @@ import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** The retained records of one stream, and the points from which they can be classified again. */
@@ -32,13 +32,13 @@ final class SourceHistory {
         return stored;
     }
 
-    /** Passes the outcome and the offset of each stored record in {@code range} to {@code visitor}. {@code start} precedes it. */
-    void classifyRange(SourcePoint start, OffsetRange range, ObjLongConsumer<RecordOutcome> visitor) {
+    /** Passes each stored record in {@code range} with its outcome to {@code visitor}. {@code start} precedes it. */
+    void classifyRange(SourcePoint start, OffsetRange range, BiConsumer<RecordOutcome, CommittedRecord> visitor) {
         PartitionClassifier classifier = createClassifier(start);
         scanRecords(start.partition(), start.offset(), range.end(), record -> {
             RecordOutcome outcome = classifier.classifyRecord(record);
             if (range.contains(record.offset())) {
-                visitor.accept(outcome, record.offset());
+                visitor.accept(outcome, record);
             }
         });
     }

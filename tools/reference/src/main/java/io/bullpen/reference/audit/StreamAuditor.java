@@ -13,6 +13,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.reference.source.RecordOutcome;
 import io.bullpen.reference.source.RecordedGaps;
 import io.bullpen.reference.source.SourceSnapshot;
+import io.bullpen.reference.store.CommittedRecord;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -39,6 +41,10 @@ final class StreamAuditor {
     private final SideOutputIndex rejected;
 
     private final Map<DataflowEntry, ReplayMark> checkpoints = new LinkedHashMap<>();
+    private final Map<Integer, Map<Integer, Long>> sideOutputOffsets;
+
+    /** The records among {@link #auditedOffsets} for which {@link #isAheadOfWriter} is true. */
+    private final LongAdder uncommittedCount = new LongAdder();
 
     /** By partition, the offsets that have been audited. */
     private final Map<Integer, OffsetSet> auditedOffsets = new ConcurrentHashMap<>();
@@ -46,20 +52,16 @@ final class StreamAuditor {
     /** By partition, the offsets of the period that {@link #auditUncountedOffsets} has left, retained or not. */
     private final Map<Integer, OffsetSet> unauditedOffsets = new ConcurrentHashMap<>();
 
-    StreamAuditor(
-            RecordStore store,
-            Namespace namespace,
-            Catalog catalog,
-            StreamEntry stream,
-            List<ReplayMark> allCheckpoints) {
-        for (ReplayMark checkpoint : allCheckpoints) {
+    StreamAuditor(RecordStore store, Namespace namespace, AuditSnapshot snapshot, StreamEntry stream) {
+        catalog = snapshot.catalog();
+        sideOutputOffsets = snapshot.sideOutputOffsets();
+        for (ReplayMark checkpoint : snapshot.checkpoints()) {
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(checkpoint.dataflowId()));
             if (dataflow.readsStream(stream.table().name())) {
                 checkpoints.put(
                         dataflow, dataflow.getInput(stream.table().name()).selectMark(checkpoint));
             }
         }
-        this.catalog = catalog;
         this.stream = stream;
         String table = stream.table().name();
         gaps = new RecordedGaps(catalog);
@@ -173,9 +175,9 @@ final class StreamAuditor {
         return warnings;
     }
 
-    /** Counts the retained offsets that {@link #auditUncountedOffsets} has left. */
+    /** Counts the retained offsets that {@link #auditUncountedOffsets} has left, and those with an uncommitted side output. */
     long countUnauditedOffsets() {
-        return unauditedOffsets.entrySet().stream()
+        long remainingCount = unauditedOffsets.entrySet().stream()
                 .flatMap(
                         entry -> entry
                                 .getValue()
@@ -186,6 +188,19 @@ final class StreamAuditor {
                                 .stream())
                 .mapToLong(range -> range.end() - range.start())
                 .sum();
+        return remainingCount + uncommittedCount.sum();
+    }
+
+    /** Describes the loss if {@code period} ends in a gap, and {@code audits} have no earlier record of this stream. */
+    Optional<String> explainLostPeriod(List<PartitionAudit> audits, AuditPeriod period) {
+        String table = stream.table().name();
+        boolean endsInGap = catalog.listGaps(table).stream()
+                .anyMatch(gap -> gap.startNanos() < period.endNanos() && period.endNanos() <= gap.endNanos());
+        boolean hasRecord =
+                audits.stream().anyMatch(audit -> audit.range().table().equals(table) && !audit.followsPeriod());
+        return endsInGap && !hasRecord
+                ? Optional.of("no checkpoint covers a retained record of this time range in a gap of " + table)
+                : Optional.empty();
     }
 
     /** Describes the side-output records that name no source record, or repeat one that was not audited. */
@@ -247,24 +262,37 @@ final class StreamAuditor {
         return checkpoint.timeNanos() > dataflow.startNanos() ? checkpoint.timeNanos() : Long.MIN_VALUE;
     }
 
-    /** One dataflow can pass an offset before the one that commits its side output has checkpointed it. */
+    /**
+     * One dataflow can pass an offset before its owner has committed the side output. A stalled owner takes no checkpoints,
+     * but still commits side outputs.
+     */
     private boolean isAheadOfWriter(RecordOutcome.Excluded excluded) {
         long offset = excluded.record().offset();
         return checkpoints.entrySet().stream()
                 .anyMatch(entry -> offset >= entry.getValue().getOffset(excluded.partition())
+                        && offset >= getSideOutputOffset(entry.getKey(), excluded.partition())
                         && excluded.watermarkNanos() >= getPassedNanos(entry.getKey(), entry.getValue())
                         && entry.getKey()
                                 .getOwnedOffsets(stream.table().name(), excluded.partition())
                                 .contains(offset));
     }
 
-    /** Returns the time of a record without rows. Before the first watermark of a partition, that is the end of the last gap. */
-    private long estimateTimeNanos(long watermarkNanos) {
+    private long getSideOutputOffset(DataflowEntry dataflow, int partition) {
+        return sideOutputOffsets
+                .getOrDefault(dataflow.id(), Map.of())
+                .getOrDefault(dataflow.getInput(stream.table().name()).toPartitionId(partition), 0L);
+    }
+
+    /**
+     * Returns the time of a {@code record} without rows. Before the first watermark of a partition, that is its Kafka
+     * timestamp, but at least the end of the last gap.
+     */
+    private long estimateTimeNanos(CommittedRecord record, long watermarkNanos) {
         return watermarkNanos != Long.MIN_VALUE
                 ? watermarkNanos
                 : catalog.listGaps(stream.table().name()).stream()
                         .mapToLong(SourceGap::endNanos)
-                        .reduce(Long.MIN_VALUE, Math::max);
+                        .reduce(TimeUnit.MILLISECONDS.toNanos(record.timestampMillis()), Math::max);
     }
 
     /** {@code start} is a retained point no later than {@code range}. */
@@ -277,26 +305,29 @@ final class StreamAuditor {
         Set<Long> optionalOffsets = new HashSet<>();
         OffsetSet audited = getAuditedOffsets(range.partition());
         long firstCoveredOffset = gaps.findFirstCoveredOffset(range.table(), range.partition());
-        history.classifyRange(start, range.offsets(), (outcome, offset) -> {
+        history.classifyRange(start, range.offsets(), (outcome, record) -> {
+            long offset = record.offset();
+            boolean isUncommitted = false;
             switch (outcome) {
                 case RecordOutcome.Accepted accepted -> {
                     acceptedCount.increment();
                     accepted.rows().forEach(row -> minTimeNanos.accumulate(row.timeNanos()));
                     if (accepted.rows().isEmpty()) {
-                        minTimeNanos.accumulate(estimateTimeNanos(start.watermarkNanos()));
+                        minTimeNanos.accumulate(estimateTimeNanos(record, start.watermarkNanos()));
                     }
                 }
                 case RecordOutcome.Excluded excluded -> {
-                    minTimeNanos.accumulate(estimateTimeNanos(excluded.watermarkNanos()));
+                    minTimeNanos.accumulate(estimateTimeNanos(record, excluded.watermarkNanos()));
                     (excluded.reason() == RecordOutcome.Reason.LATE ? lateOffsets : rejectedOffsets).add(offset);
-                    if (offset < firstCoveredOffset || isAheadOfWriter(excluded)) {
+                    isUncommitted = isAheadOfWriter(excluded);
+                    if (offset < firstCoveredOffset || isUncommitted) {
                         optionalOffsets.add(offset);
                     }
                 }
                 case RecordOutcome.Heartbeat _ -> {}
             }
             if (!(outcome instanceof RecordOutcome.Heartbeat) && !audited.contains(offset)) {
-                distinctCount.increment();
+                (isUncommitted ? uncommittedCount : distinctCount).increment();
             }
         });
         auditedOffsets.put(range.partition(), audited.add(OffsetSet.of(range.offsets())));
