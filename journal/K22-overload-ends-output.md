@@ -22,4 +22,7 @@ No run needed that, but the original report had missed heartbeats.
 At first the fault lasted a minute, and output had to reach the end of that minute within three more. That failed with and without the first rule, because the main dataflow
 kept only about a quarter of the feed's pace. The fault now lasts two minutes, and the audit requires no restart and a commit every 10 s.
 
+With these changes, one core that holds 700,000 events/s got 1,700,000 for two minutes. It kept its generation, had no gap above 1 s, and caught up; a sample of its output equals the reference.
+An earlier attempt at that run was stopped by a full disk.
+
 The limit on fetches has no test of its own. The original 16 machines were not available. A connection that a firewall drops silently now fails after 21 s instead of 3 s.

@@ -17,4 +17,5 @@
 | `MergeDeferralTest` | The documented limit became 3 minutes | Unchanged. It still bounds the limit from both sides, within 10 s |
 | `DocumentedExamplesTest` | Fails. Since F33, a preview with a filter on the time of day is refused, with an upgrade step | Runs each example as written again. That example now computes a column, and its old form has a test of its own |
 
-**Open:** `QuotaInjector` allows 80% of the measured rate, where its first guess came to 46%.
+**Open:** `QuotaInjector` allows 80% of the measured rate, where its first guess came to 46%. With 46%, seed 51804's output did not reach the time of the check
+within three minutes. Two groups of queries and five readers of the catalog share that quota, which leaves each group less than a quarter of the feed's pace.

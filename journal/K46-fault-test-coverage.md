@@ -7,5 +7,7 @@
 `--automatic` uses the default `'parallelism'` and `'replicas'`, and `--interval-join` adds an interval join with a view. CI runs both, with a standby and three more kinds of fault.
 
 A run could not exceed an hour, because a snapshot then deletes the catalog's history. The test now records that topic as it is written.
+The first soak (seed 7010, 75 minutes, 500 trades/s, every kind but quotas and saturation) recovered from all 136 faults. Its output was **not audited**, because the
+test could not parse the key of a snapshot record. That is corrected, but the run has not been repeated.
 
 The test does not let source records expire, and runs neither `apply` nor an upgrade.

@@ -15,3 +15,5 @@ The first test passed without the fix. It ran `RESUME AFTER GAP`, whose new data
 
 What no longer exists cannot be classified: the lost records themselves, and a later one that only they would have made late. That is the limit of the archive ([K1](K1-archive-limits.md)),
 and the recorded gap shows it. A pass that meets compacted or truncated offsets still ends there with that gap.
+
+The test first depended on a race: if the last query fails before it has taken the future offsets from the pass, both wait for `RESUME AFTER GAP`. It now waits for that handover.

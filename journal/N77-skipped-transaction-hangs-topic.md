@@ -8,3 +8,6 @@ The fix of F52 continues past a decided transaction whose topic lacks replicas. 
 recovery fences that generation again.
 
 The query's failure now stores those writers. The leader fences them again until the topic is available, which writes any missing marker.
+
+In two runs of the script on Apache Kafka, no topic hung, and the log shows that the leader wrote missing commit and abort markers. The last of its nine resumed queries
+was still `starting` at the end of both; that is listed as a lead.

@@ -22,12 +22,14 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F14 | Commands on a stopped cluster reach another one on the same ports | fixed | `ClusterOwnershipTest.refusesStoppedClusterWhosePortsAnotherUses` | [F14-stopped-directory-reaches-other-cluster](F14-stopped-directory-reaches-other-cluster.md) |
 | F14a | A running node uses another cluster's broker at its broker's address | fixed | `ForeignClusterTest.exitsWhenCatalogTopicIsReplaced` | [F14a-node-adopts-foreign-catalog](F14a-node-adopts-foreign-catalog.md) |
 | F15 | Commands on a copy of a running cluster's directory act on the original | fixed | `ClusterOwnershipTest.findsNoProcessThroughCopiedDirectory` | [F15-stop-on-copy-kills-original](F15-stop-on-copy-kills-original.md) |
+| F15a | A restored data directory uses the original's credentials | fixed | `MovedDirectoryTest.movesOnlyThePathsInsideTheDataDirectory` | [F15a-copy-uses-original-credentials](F15a-copy-uses-original-credentials.md) |
 | F16 | A starting copy of a cluster forwards SQL to the original | fixed | `ForeignClusterTest.forwardsNoConnectionFromCopyToOriginal` | [F16-restored-copy-forwards-sql](F16-restored-copy-forwards-sql.md) |
 | F17 | COPY drops blank rows, and stores escapes undecoded | fixed | `ReferenceStatementsTest.reloadsBlankValuesAndValuesThatResembleMarkers` | [F17-copy-silent-changes](F17-copy-silent-changes.md) |
 | F18 | Saved state goes to the wrong branch of a union | fixed | `QuerySuccessionTest.restoresSavedStateIntoReorderedOrFewerBranches` | [F18-saved-state-restored-by-position](F18-saved-state-restored-by-position.md) |
 | F19 | Replacing a suspended or failed join or union with other windows repeats rows | fixed | `QuerySuccessionTest.changesTheWindowsOfAStoppedQueryWithoutGapOrDuplicate` | [F19-suspended-replacement-repeats-rows](F19-suspended-replacement-repeats-rows.md) |
 | F19a | A replacement omits a window whose result a join delays | fixed | `QuerySuccessionTest.omitsNoWindowThatAJoinHolds` | [F19a-delayed-window-omitted](F19a-delayed-window-omitted.md) |
 | F19b | A query is suspended for a limit that a statement has just raised | fixed | `RandomSuccessionTest.givesEachSourceRowOneResultInEachBranch` | [F19b-suspended-for-a-raised-limit](F19b-suspended-for-a-raised-limit.md) |
+| F19c | The replacement of a suspended query is suspended again before its switch | fixed | `QuerySuccessionTest.reachesADeferredSwitchAlthoughTheOldDefinitionExceedsTheLimits` | [F19c-deferred-switch-suspended-again](F19c-deferred-switch-suspended-again.md) |
 | F20 | A replacement undoes an earlier 'state' = 'empty' | fixed | `QuerySuccessionTest.countsNoRowFromBeforeAResetAgain` | [F20-empty-state-start-forgotten](F20-empty-state-start-forgotten.md) |
 | F21 | A reference change stays deferred to the time of a dropped query | fixed | `ReferenceChangeTest.appliesAChangeAtOnceAfterTheQueryThatWasAheadIsDropped` | [F21-reference-update-deferred](F21-reference-update-deferred.md) |
 | F22 | A google.type.Money field is read as NULLs | fixed | `ProtobufInputTest.readsStandardTypesWhoseFilesTheRegistryOmits` | [F22-protobuf-standard-imports](F22-protobuf-standard-imports.md) |
@@ -61,9 +63,10 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F49 | Two processes with one worker ID stall the cluster | fixed | `AvailabilityTest.endsASecondProcessWithTheIdOfARunningWorker`, `endsAPausedWorkerThatHasBeenReplaced` | [F49-duplicate-worker-id](F49-duplicate-worker-id.md) |
 | F50 | Connections through a standby hang on a paused leader | fixed | `JdbcClientTest.standbyClosesForwardedConnectionWhenLeaderChanges` | [F50-forwarded-session-outlives-leader](F50-forwarded-session-outlives-leader.md) |
 | F51 | A start during a reassignment sets `min.insync.replicas=3` | fixed | `TopicCorrectionTest.keepsMinimumOfInSyncReplicasDuringReassignment` | [F51-reassignment-raises-min-isr](F51-reassignment-raises-min-isr.md) |
-| F52 | One query's unavailable result topic stalls the table's other queries, and `DROP QUERY` fails | open | none yet |  |
+| F52 | One query's unavailable result topic stalls the table's other queries | partly fixed | `BrokerFailureTest.fencesWritersWhoseMarkersAwaitTheReplicasOfOneTopic`, `QueryFailureTest.failsOnlyTheQueryWhoseTopicLacksReplicas` | [F52-unavailable-result-topic](F52-unavailable-result-topic.md) |
 | F53 | A live query merges into a primary that is far behind | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatIsBehind` | [F53-merge-into-slow-primary-stalls](F53-merge-into-slow-primary-stalls.md) |
-| F54 | Plain Avro records on an avro-confluent topic stall the table | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [F54-unframed-records-stall-table](F54-unframed-records-stall-table.md) |
+| F53a | A live query merges into a primary dataflow that has just stalled | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatHasJustStalled` | [F53a-merge-into-stalled-primary](F53a-merge-into-stalled-primary.md) |
+| F54 | Plain Avro records on an avro-confluent topic stall the table | partly fixed | `SchemaEvolutionTest.rejectsALargeBurstOfUnframedRecordsWithinSeconds`; expected failure `sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing` | [F54-unframed-records-stall-table](F54-unframed-records-stall-table.md) |
 | F55 | A preview of a join exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheOutputOfOneStep` | [F55-preview-join-crashes-coordinator](F55-preview-join-crashes-coordinator.md) |
 | F55a | Computed strings of one batch can exhaust the coordinator's heap | fixed | `ReadMemoryTest.limitsTheComputedStringsOfOneBatch` | [F55a-computed-strings-exhaust-heap](F55a-computed-strings-exhaust-heap.md) |
 | F56 | One ORDER BY of wide rows exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheBytesOfRetainedRows` | [F56-sort-exhausts-coordinator-heap](F56-sort-exhausts-coordinator-heap.md) |
@@ -72,7 +75,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F59 | An interrupted purge leaves a hidden query | fixed | `DataflowMergeTest.leavesNoHiddenQueryIfTheLeaderFailsDuringAPurge` | [F59-interrupted-purge-leaves-hidden-query](F59-interrupted-purge-leaves-hidden-query.md) |
 | F60 | On an idle stream, a suspended query can be neither replaced nor resumed from 'latest' | fixed | `QuerySuccessionTest.succeedsAQueryThatWasSuspendedOnAnIdleStream` | [F60-suspended-on-idle-stream](F60-suspended-on-idle-stream.md) |
 | F61 | apply cannot replace a failed query | fixed | `QuerySuccessionTest.replacesAFailedQueryInADryRun` | [F61-apply-cannot-replace-failed-query](F61-apply-cannot-replace-failed-query.md) |
-| F62 | A reference table that a replaced definition read cannot be dropped | open | expected failure `QueryReplacementTest.dropsATableThatOnlyAReplacedDefinitionRead` | [F62-prune-never-drops-renamed-table](F62-prune-never-drops-renamed-table.md) |
+| F62 | A reference table that a replaced definition read cannot be dropped | fixed | `QueryReplacementTest.dropsATableThatOnlyAReplacedDefinitionRead` | [F62-prune-never-drops-renamed-table](F62-prune-never-drops-renamed-table.md) |
 | F63 | A refused option of `cluster start` is stored | fixed | `LocalClusterTest.storesNoOptionOfFailedFirstStart` | [F63-failed-start-keeps-bad-option](F63-failed-start-keeps-bad-option.md) |
 | F64 | After a JSON column changes its type, the query cannot be read in SQL | fixed | `ChangedResultsTest.convertsEarlierJsonValuesOfAnotherType` | [F64-replaced-type-blocks-reading](F64-replaced-type-blocks-reading.md) |
 | F65 | Describe answers NoData, and rows follow | fixed | `PreparedStatementTest.describesAStatementWhoseParameterNeedsACertainForm`, `reportsTheErrorOfAQueryThatCannotBeDescribed` | [F65-describe-reports-no-columns](F65-describe-reports-no-columns.md) |
@@ -92,41 +95,76 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N13 | One "not found" answer rejects valid records | fixed | `SchemaEvolutionTest.rejectsNoRecordWhoseSchemaEitherLookupFinds` | [N13-one-answer-rejects-records](N13-one-answer-rejects-records.md) |
 | N14 | COPY in CSV with a backslash as ESCAPE decodes control characters | fixed | `ReferenceStatementsTest.appliesCsvEscapeOnlyToQuotedQuotesAndEscapes` | [N14-copy-escape-changes-values](N14-copy-escape-changes-values.md) |
 | N15 | A query whose columns once changed refuses valid positions during a recovery | fixed | `ChangedResultsTest.resumesAfterAChangeOfColumnsWhileNoTaskReports` | [N15-recovery-refuses-valid-position](N15-recovery-refuses-valid-position.md) |
-| N16 | A refused replacement registers its schema | open | expected failure `SchemaEvolutionTest.registersNoSchemaForARefusedReplacement` | [N16-refused-replacement-registers-schema](N16-refused-replacement-registers-schema.md) |
+| N16 | A refused replacement registers its schema | fixed | `SchemaEvolutionTest.registersNoSchemaForARefusedReplacement` | [N16-refused-replacement-registers-schema](N16-refused-replacement-registers-schema.md) |
 | N17 | A result with a timestamp in 2262 makes its query unreadable in SQL | fixed | `RowEncoderTest.readsBackTimestampsOutsideTheRangeOfInput` | [N17-year-2262-blocks-reading](N17-year-2262-blocks-reading.md) |
 | N18 | A configured cluster overrides the flag `--data-dir` | fixed | `ConfiguredDefaultsTest.prefersClusterOfFlagToConfiguredCluster` | [N18-data-dir-flag-loses-to-variable](N18-data-dir-flag-loses-to-variable.md) |
+| N18a | A configuration file's `url` overrides `BULLPEN_DATA_DIR` | fixed | `ConfiguredDefaultsTest.prefersLocalClusterOfVariableToClusterOfFile` | [N18a-file-overrides-data-directory-variable](N18a-file-overrides-data-directory-variable.md) |
 | N19 | `verify --query` needs the expired input of other queries | fixed | `OutputVerifierTest.needsOnlyTheInputOfTheComparedQueries` | [N19-verify-query-needs-unrelated-history](N19-verify-query-needs-unrelated-history.md) |
 | N20 | `audit` ends before the end of a range that was read as a backlog | fixed | `AuditTest.coversRecordsThatWereFetchedTogetherWithLaterOnes` | [N20-audit-range-ends-early](N20-audit-range-ends-early.md) |
 | N21 | `audit` omits what only a merged dataflow has read | fixed | `AuditTest.coversRecordsThatOnlyAMergedDataflowHasRead` | [N21-audit-omits-merged-history](N21-audit-omits-merged-history.md) |
 | N22 | The hash of every time range includes the rows with a NULL time | fixed | `AuditTest.assignsARowToOneRangeOrNamesItIfItsTimeIsNull` | [N22-audit-hash-includes-null-times](N22-audit-hash-includes-null-times.md) |
 | N23 | Arrival bounds reject records from before an upgrade from 0.1.0 | fixed | `FastClockTest.boundsNoRecordThatPrecedesTheUpgradeFromTheFirstRelease` | [N23-upgrade-rejects-old-future-records](N23-upgrade-rejects-old-future-records.md) |
 | N24 | After an upgrade from 0.1.0, `apply` refuses an unchanged table with a quoted column | fixed | `ApplyStatementTest.acceptsAColumnAsAnEarlierReleaseStoredIt` | [N24-apply-refuses-upgraded-table](N24-apply-refuses-upgraded-table.md) |
-| N25 | `apply --prune` cannot turn a view into a query of the same name | open | expected failure `ApplyStatementTest.turnsAViewIntoAQueryOfTheSameName` | [N25-apply-cannot-change-object-kind](N25-apply-cannot-change-object-kind.md) |
+| N25 | `apply --prune` cannot turn a view into a query of the same name | fixed | `ApplyStatementTest.turnsAViewIntoAQueryOfTheSameName`, `changesTheKindOfAnObjectThatOthersRead` | [N25-apply-cannot-change-object-kind](N25-apply-cannot-change-object-kind.md) |
 | N26 | After a timeout, a portal's next fetch reports a successful end | fixed | `SocketClientTest.refusesToContinueAPortalThatHasFailed` | [N26-failed-portal-reports-end](N26-failed-portal-reports-end.md) |
 | N27 | A reference change moves earlier ones back to the position of a replay | fixed | `ReferenceChangeTest.keepsTheTimesOfChangesThatAReplayHasYetToReach` | [N27-reference-history-rewritten](N27-reference-history-rewritten.md) |
+| N27a | A reference change just after RESUME AFTER GAP applies to earlier times | fixed | `GapEndTest.keepsTheReferenceHistoryOfPublishedResults` | [N27a-reference-change-after-gap](N27a-reference-change-after-gap.md) |
 | N28 | A reference change applies from the suspension of its only reader | fixed | `ReferenceChangeTest.appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderIsSuspended` | [N28-reference-change-backdated](N28-reference-change-backdated.md) |
-| N29 | A replacement with other key columns is refused | open | expected failure `ResultRoutingTest.acceptsAReplacementThatReordersItsKeyColumns` | [N29-other-key-column-refused](N29-other-key-column-refused.md) |
+| N29 | A replacement with other key columns is refused | fixed | `ResultRoutingTest.acceptsAReplacementThatReordersItsKeyColumns`, `keepsEachRecordKeyInItsPartitionWhenItsTypeChanges` | [N29-other-key-column-refused](N29-other-key-column-refused.md) |
 | N30 | A replacement that changes the keys of SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeWhichRowsFormASession` | [N30-session-key-replacement](N30-session-key-replacement.md) |
 | N31 | Replacing a stored ranking over a join keeps its partial first windows | fixed | `QuerySuccessionTest.distinguishesAStoredRankingThatBeginsWithPartialWindows` | [N31-stored-ranking-not-replaced](N31-stored-ranking-not-replaced.md) |
-| N32 | A rebuild does not take effect while the primary dataflow awaits a later start | open | expected failure `QueryStartTest.switchesToARebuildWhileThePrimaryAwaitsItsStart` | [N32-rebuild-waits-for-future-primary](N32-rebuild-waits-for-future-primary.md) |
+| N32 | A rebuild does not take effect while the primary dataflow awaits a later start | fixed | `QueryStartTest.switchesToARebuildWhileThePrimaryAwaitsItsStart`, `switchesToARebuildWhileThePrimaryIsBehind` | [N32-rebuild-waits-for-future-primary](N32-rebuild-waits-for-future-primary.md) |
 | N33 | Frequent updates starve one whose source is slow | fixed | `SourceOutageTest.completesAnUpdateWithASlowSourceAmongFrequentOthers` | [N33-slow-update-starves](N33-slow-update-starves.md) |
 | N34 | `cluster stop` through a symbolic link misses the nodes of an earlier release | fixed | `NodeProcessTest.findsProcessThroughSymbolicLink` | [N34-stop-misses-release-nodes](N34-stop-misses-release-nodes.md) |
 | N35 | A second failed start does not store the size of the quorum that it created | fixed | `LocalClusterTest.storesSizeOfQuorumThatSecondFailedStartCreates` | [N35-second-failed-start-forgets-quorum](N35-second-failed-start-forgets-quorum.md) |
 | N36 | An outage counts as idleness if the coordinator fails with the broker | fixed | `IdleTimeoutTest.waitsForTheRequestTimeoutIfTheCoordinatorFailedWithTheBroker` | [N36-leader-fails-with-broker](N36-leader-fails-with-broker.md) |
 | N37 | `cluster start --data-dir` joins the cluster of a configured prefix | fixed | `ConfiguredDefaultsTest.keepsTheStoredPrefixOfAnExplicitDataDirectory` | [N37-start-takes-configured-prefix](N37-start-takes-configured-prefix.md) |
 | N38 | After an upgrade, `apply` refuses an unchanged computed column | fixed | `ApplyStatementTest.acceptsAColumnAsAnEarlierReleaseStoredIt` | [N38-apply-refuses-computed-column](N38-apply-refuses-computed-column.md) |
-| N39 | An upgrade that changes a time zone's rules commits one overlapping, partial window | open | none yet; it needs a fixture of 0.2.0 with such a window | [N39-upgrade-changes-zone-rules](N39-upgrade-changes-zone-rules.md) |
-| N40 | Long NUMERIC parameters fail beside a DECIMAL, and `LOG(10, 1e29)` is below 29 | open | expected failures `PreparedStatementTest.comparesWithASmallFloatThatIsSentAsNumeric`, `computesTheLogarithmOfALargePowerExactly` | [N40-float-parameters-and-logarithms](N40-float-parameters-and-logarithms.md) |
+| N39 | An upgrade that changes a time zone's rules commits one overlapping, partial window | fixed | `ZoneDatabaseTest.keepsTheJdksRulesForAnIdThatAnEarlierReleaseStored` | [N39-upgrade-changes-zone-rules](N39-upgrade-changes-zone-rules.md) |
+| N40 | Long NUMERIC parameters fail beside a DECIMAL, and `LOG(10, 1e29)` is below 29 | fixed | `PreparedStatementTest.multipliesByAFloatThatIsSentAsNumeric`, `computesTheLogarithmOfEveryPowerOfTenExactly` | [N40-float-parameters-and-logarithms](N40-float-parameters-and-logarithms.md) |
 | N41 | The readers of a `SELECT *` query lose its added columns | fixed | `DefinitionStatementsTest.exposesAnAddedColumnThroughAQueryWithAnOutdatedPlan` | [N41-added-column-hidden-from-readers](N41-added-column-hidden-from-readers.md) |
 | N41a | An unnamed column after `*` hides added columns from a query's readers | fixed | `DefinitionStatementsTest.exposesAnAddedColumnThroughAQueryWithAnUnnamedColumn` | [N41a-unnamed-column-hides-additions](N41a-unnamed-column-hides-additions.md) |
 | N42 | A replay accepts records that were rejected for a missing schema | fixed | `SchemaHistoryTest.keepsADecisionForTheRecordsBelowALaterCheckedRange` | [N42-checked-range-erases-missing-schema](N42-checked-range-erases-missing-schema.md) |
 | N43 | `ORDER BY $1` with a BIGINT parameter does not sort | fixed | `PreparedStatementTest.sortsByThePositionInABigintParameter` | [N43-bigint-position-does-not-sort](N43-bigint-position-does-not-sort.md) |
 | N44 | During a long stall, a coordinator outage shorter than the retention loses records | fixed | `RetentionTest.copiesALargeBacklogOnceTheStallHasLasted` | [N44-short-outage-loses-waiting-records](N44-short-outage-loses-waiting-records.md) |
-| N45 | A query that starts above every compacted record fails | open | none yet | [N45-start-above-compacted-offsets](N45-start-above-compacted-offsets.md) |
-| N46 | A constant false filter in a union turns a preview into a replay | open | expected failure `ReplayStatementsTest.previewsTheNewestRowsBesideAnEmptyBranch` | [N46-constant-filter-becomes-replay](N46-constant-filter-becomes-replay.md) |
-| N47 | A fast stream without a standing query has no preview | open | expected failure `ReadStatementsTest.previewsAStreamWithoutMarksAtTheRecordLimit` | [N47-fast-stream-has-no-preview](N47-fast-stream-has-no-preview.md) |
-| N48 | A recent time range is refused on a CreateTime topic that has lost any record | open | expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired` | [N48-recent-range-refused](N48-recent-range-refused.md) |
-| N49 | Under a retention below ten minutes, a preview starts late and a recent range is refused | open | none yet | [N49-preview-skips-retained-rows](N49-preview-skips-retained-rows.md) |
+| N45 | A query that starts above every compacted record fails | fixed | `CompactedStartTest.readsEveryRowOfAStartAboveTheCompactedOffsets` | [N45-start-above-compacted-offsets](N45-start-above-compacted-offsets.md) |
+| N46 | A constant false filter in a union turns a preview into a replay | fixed | `ReplayStatementsTest.previewsTheNewestRowsBesideAnEmptyBranch` | [N46-constant-filter-becomes-replay](N46-constant-filter-becomes-replay.md) |
+| N47 | A fast stream without a standing query has no preview | fixed | `ReadStatementsTest.previewsAStreamWithoutMarksAtTheRecordLimit` | [N47-fast-stream-has-no-preview](N47-fast-stream-has-no-preview.md) |
+| N48 | A recent time range is refused on a CreateTime topic that has lost any record | partly fixed | `CompleteAnswersTest.returnsARangeThatBeginsAfterTheArrivalOfTheRemovedRecords`; expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired` | [N48-recent-range-refused](N48-recent-range-refused.md) |
+| N49 | Under a retention below ten minutes, a preview starts late and a recent range is refused | fixed | `CompleteAnswersTest.startsAtARecentCheckpointAfterRetentionHasPassedTheMarks`, `RecentOffsetsTest` | [N49-preview-skips-retained-rows](N49-preview-skips-retained-rows.md) |
+| N50 | A replacement that changes a join or union below SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeAJoinOrUnionBelowASession` | [N50-session-input-replacement-loses-rows](N50-session-input-replacement-loses-rows.md) |
+| N51 | A reference change just after RESUME applies from the suspension | fixed | `ReferenceChangeTest.appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderResumes` | [N51-reference-update-after-resume-backdated](N51-reference-update-after-resume-backdated.md) |
+| N52 | A reference change moves earlier ones back to the time of a delayed feed | fixed | `ReferenceChangeTest.keepsTheTimesOfChangesThatADelayedFeedHasYetToReach` | [N52-reference-history-lost-for-delayed-feed](N52-reference-history-lost-for-delayed-feed.md) |
+| N53 | `audit` calls the records of a re-created topic accepted | fixed | `AuditTest.countsNoRecordOfARecreatedSourceTopic` | [N53-audit-passes-recreated-topic](N53-audit-passes-recreated-topic.md) |
+| N54 | `RESUME AFTER GAP` changes the hash of a final range | fixed | `AuditTest.keepsTheHashOfAFinalRangeAfterAGap` | [N54-gap-changes-final-hash](N54-gap-changes-final-hash.md) |
+| N55 | One click on Run executes a script twice | fixed | `ConsoleServerTest.acceptsAScriptTokenOnceAndNotAfterARestart` | [N55-console-repeats-statement](N55-console-repeats-statement.md) |
+| N56 | A starting coordinator answers 401 to valid passwords | fixed | `ConsoleServerTest.judgesNoPasswordOfTheCatalogBeforeItIsLoaded` | [N56-restart-refuses-valid-password](N56-restart-refuses-valid-password.md) |
+| N57 | Cursors on a reference table or a wide query exhaust the coordinator's heap | fixed | `ReadMemoryTest.keepsABatchWithinTheReservationOfItsReader` | [N57-cursors-exhaust-heap](N57-cursors-exhaust-heap.md) |
+| N57a | Sorting a small reference table fails beside open cursors | fixed | `ReadMemoryTest.sortsASmallReferenceTableWhileOtherReadersHoldTheBudget`, `ReadMemoryTest.reservesAMebibyteForAReferenceCursorThatRetainsLess` | [N57a-small-reference-sort-refused](N57a-small-reference-sort-refused.md) |
+| N58 | A `DATE` parameter becomes the previous day east of UTC | fixed | `PreparedStatementTest.takesTheWrittenDayOfADateParameter` | [N58-date-parameter-previous-day](N58-date-parameter-previous-day.md) |
+| N59 | `DISTINCT ON ($1)` with a BIGINT position returns one row | fixed | `PreparedStatementTest.selectsDistinctRowsByThePositionInABigintParameter` | [N59-distinct-on-parameter](N59-distinct-on-parameter.md) |
+| N59a | An expression in `ORDER BY` prefers an alias to the input column | fixed | `ReadStatementsTest.prefersAnInputColumnToAnAliasWithinASortExpression` | [N59a-sort-expression-uses-alias](N59a-sort-expression-uses-alias.md) |
+| N59b | One alias in a sort expression makes all of its names aliases | fixed | `ReadStatementsTest.resolvesEachNameOfASortExpressionSeparately` | [N59b-sort-expression-mixes-names](N59b-sort-expression-mixes-names.md) |
+| N60 | A prepared `FETCH` refuses a new cursor of the same name | fixed | `SocketClientTest.fetchesOtherColumnsOnlyForAClientThatDescribesThePortal` | [N60-prepared-fetch-new-cursor](N60-prepared-fetch-new-cursor.md) |
+| N61 | After ADD COLUMN, a replacement of sessions over a join is refused | fixed | `QuerySuccessionTest.acceptsUnchangedSessionsOverAJoinAfterAnAddedColumn` | [N61-unchanged-session-replacement-refused](N61-unchanged-session-replacement-refused.md) |
+| N62 | `audit` passes a time range whose records are all lost | fixed | `AuditTest.failsWhenAllRecordsOfTheTimeRangeAreLost` | [N62-audit-passes-lost-range](N62-audit-passes-lost-range.md) |
+| N63 | A stalled join hides a missing late record from `verify` | fixed | `OutputVerifierTest.requiresSideRecordsThatOneJoinHasReadWhileAnotherIsStalled` | [N63-stalled-join-hides-missing-late-record](N63-stalled-join-hides-missing-late-record.md) |
+| N64 | `verify` passes output that it could not compare | fixed | `OutputVerifierTest.failsIfAnOpenTransactionHidesStoredOutput` | [N64-verify-passes-unread-output](N64-verify-passes-unread-output.md) |
+| N64a | `verify` treats a row that one partition omits as optional in all | fixed | `OutputVerifierTest.requiresTheRowsThatOnlyAnotherPartitionHadBeforeADeletion` | [N64a-verify-optional-in-all-partitions](N64a-verify-optional-in-all-partitions.md) |
+| N65 | Valid records are rejected if the registry's listing omits their schema | fixed | `SchemaEvolutionTest.rejectsNoRecordOfAnUnlistedSchemaAboveManyUnknownIds` | [N65-listing-rejects-registered-schema](N65-listing-rejects-registered-schema.md) |
+| N66 | A past start skips compacted rows that were dated ahead of their arrival | fixed | `CompactedStartTest.failsIfACompactedRecordCanFollowTheStart` | [N66-start-skips-compacted-rows](N66-start-skips-compacted-rows.md) |
+| N67 | JDBC outside UTC shifts timestamps with nanoseconds | fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone` | [N67-jdbc-shifts-nanosecond-timestamps](N67-jdbc-shifts-nanosecond-timestamps.md) |
+| N68 | A time range fails for an evaluation error in a row that no result uses | fixed | `RangeErrorsTest.failsOnlyIfASelectedResultUsesTheRow` | [N68-range-fails-for-unrelated-error](N68-range-fails-for-unrelated-error.md) |
+| N68a | A time range over nested frames can fail for an error that no result uses | open | `RangeErrorsTest.ignoresAnUnusedErrorBelowNestedFramesWithANewKey` | [N68a-unused-error-below-nested-frames](N68a-unused-error-below-nested-frames.md) |
+| N69 | RESUME AFTER GAP takes a deletion for an expiry, and ends the gap too early | fixed | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [N69-gap-takes-deletion-for-expiry](N69-gap-takes-deletion-for-expiry.md) |
+| N70 | After an upgrade, a replacement with daily windows in a revised zone waits for months | fixed | `RevisedZoneTest.refusesASwitchThatOutdatedRulesWouldDefer` | [N70-zoned-replacement-waits](N70-zoned-replacement-waits.md) |
+| N71 | A first query that waits for a worker accepts a record from the future | fixed | `FastClockTest.makesNoRecordLateIfTheFirstQueryWaitsForAWorker` | [N71-first-query-accepts-future-record](N71-first-query-accepts-future-record.md) |
+| N72 | A worker that reaches no other gets all others excluded | fixed | `AvailabilityTest.excludesOnlyTheWorkerThatReachesNoOther` | [N72-isolated-worker-excludes-others](N72-isolated-worker-excludes-others.md) |
+| N73 | verify runs out of heap if the rows within the lateness have long strings | fixed | `OrderedScanTest.countsTheLengthOfStringsTowardsTheLimitOfWaitingRows` | [N73-verify-long-strings](N73-verify-long-strings.md) |
+| N74 | A replacement that filters one of two SESSION branches omits or repeats a session | fixed | `DefinitionStatementsTest.comparesTheSessionsOfEachBranchInAReplacement` | [N74-session-branch-filter](N74-session-branch-filter.md) |
+| N75 | A replacement that lengthens a join delay and adds or removes a branch repeats rows | fixed | `DefinitionStatementsTest.refusesADelayChangeThatResemblesAnAddedOrRemovedBranch` | [N75-longer-delay-with-other-branches](N75-longer-delay-with-other-branches.md) |
+| N76 | A canceled replacement leaves its schema in the registry | fixed | `SchemaEvolutionTest.completesAReplacementThatHasRegisteredItsSchema` | [N76-canceled-replacement-registers-schema](N76-canceled-replacement-registers-schema.md) |
+| N77 | A transaction that a recovery skipped can block its result topic for good | fixed | `QueryFailureTest.endsATransactionWhoseMarkerWasDroppedWhileItsTopicLackedReplicas` | [N77-skipped-transaction-hangs-topic](N77-skipped-transaction-hangs-topic.md) |
 | C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
 | C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
 | C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
@@ -137,103 +175,126 @@ A letter after the number marks a related bug that was found during a fix. The t
 | C8 | The filter and order of late records are wrong | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C8-late-record-filter](C8-late-record-filter.md) |
 | C9 | Small errors of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C9-small-console-errors](C9-small-console-errors.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
-| L2 | Further faults of replacements, merges and side-output ownership | partly fixed | see F19 and L2a; none yet for the rest | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
+| L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |
 | L3 | Leads about the archive and saved state | partly fixed | `RetentionTest.keepsTheRecordsThatExpireDuringARecovery` | [L3-archive-leads](L3-archive-leads.md) |
 | L3t | Topics keep too few replicas if brokers register late | fixed | `JoiningBrokerTest.replicatesTopicsToBrokerThatRegistersLate` | [L3t-too-few-replicas-while-brokers-register](L3t-too-few-replicas-while-brokers-register.md) |
-| L4 | A source or registry that is down delays other tables through shared loops and queues | partly fixed | `SourceOutageTest.recordsOtherUpdatesWhileOneWaitsForItsSource`; expected failure `runsOtherStatementsWhileOneWaitsForItsSource` | [L4-shared-queues](L4-shared-queues.md) |
+| L4 | A source or registry that is down delays other tables through shared loops and queues | fixed | `SourceOutageTest`, `StatementCancellationTest` | [L4-shared-queues](L4-shared-queues.md) |
 | L4r | The registry client does not try the next URL after a 5xx answer | fixed | `RegistryClientTest.triesTheNextUrlAfterAServerError` | [L4r-registry-failover](L4r-registry-failover.md) |
 | L5 | The nodes of `demo`, or of a copy, join a real cluster | fixed | `ConfiguredDefaultsTest.selectsNoClusterForDemoOrBenchFromGeneralSettings` | [L5-foreign-nodes-join](L5-foreign-nodes-join.md) |
 | L6 | `audit` counts records twice and accepts invented ones; `verify` refuses an emptied topic | fixed | `AuditTest.countsARecordThatTwoDataflowsReadOnce` | [L6-audit-totals-and-shortened-topics](L6-audit-totals-and-shortened-topics.md) |
 | L7 | Wrong results of functions and `COMPARE QUERY`; parameters that select the wrong rows or fail | partly fixed | see L7a, L7c, F30, K16 and N40 | [L7-value-leads](L7-value-leads.md) |
 | L7a | LOG is inexact at powers, and REGEXP_REPLACE differs from RE2 | fixed | `WindowExamplesTest.computesExactLogarithmsOfPowers` | [L7a-logarithm-and-empty-matches](L7a-logarithm-and-empty-matches.md) |
 | L7c | COMPARE QUERY calls equal numbers of different types different | fixed | `ReplayStatementsTest.comparesNumbersOfDifferentTypesByValue` | [L7c-compare-numbers-by-type](L7c-compare-numbers-by-type.md) |
+| L7d | A reference join after a delayed join uses another time than its row's | cannot happen | `CompleteAnswersTest.joinsAReferenceTableAtTheEventTimeOfItsLeftSide` | [L7d-reference-join-after-delay](L7d-reference-join-after-delay.md) |
 | L8 | Other omitted imports, map entry indexes and arrays of empty items | fixed | `AvroInputTest.readsArraysOfItemsWithoutBytes` | [L8-other-schema-types](L8-other-schema-types.md) |
 | L9 | Ranges are empty after a topic is replaced, and subscriptions end early or with the wrong error | fixed | `CompleteAnswersTest.refusesARangeFromBeforeTheTopicWasCreatedAgain` | [L9-reader-edge-cases](L9-reader-edge-cases.md) |
-| L9a | A position is accepted by a later query with the same 'topic' | open | `ChangedResultsTest.refusesThePositionOfAnEarlierQueryOfAChosenTopic` | [L9a-position-of-reused-topic](L9a-position-of-reused-topic.md) |
+| L9a | A position is accepted by a later query with the same 'topic' | fixed | `ChangedResultsTest.refusesThePositionOfAnEarlierQueryOfAChosenTopic` | [L9a-position-of-reused-topic](L9a-position-of-reused-topic.md) |
+| L9b | A `SELECT` fails while retention removes a query's oldest results | fixed | `CompleteAnswersTest.readsResultsWhoseOldestExpireAsTheStatementStarts` | [L9b-retention-races-with-select](L9b-retention-races-with-select.md) |
+| L9c | A table without queries has no preview after its topic was created again | fixed | `CompleteAnswersTest.previewsATopicThatWasCreatedAgain` | [L9c-recreated-topic-has-no-preview](L9c-recreated-topic-has-no-preview.md) |
 | L10 | The SQL client ignores PGSSLMODE, and prints passwords | fixed | `SqlUrlTest`, `ConsoleServerTest.logsAndDelaysFailedLogins`, `SystemTablesTest.refusesFilesAndJavaObjects` | [L10-client-trust-and-passwords](L10-client-trust-and-passwords.md) |
 | L11 | A local cluster with credentials leaves its broker open | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `SecuredClusterTest.refusesOpenBrokerListenerInProperties`, `SecuredClientTest.storesVerifierThatTheClientHasComputed`, `QueuedAuthorizationTest` | [L11-open-bundled-broker](L11-open-bundled-broker.md) |
-| L12 | A large statement ends the coordinator, and a wide query ends small workers | partly fixed | see L12a and F56; none yet for the rest | [L12-memory-leads](L12-memory-leads.md) |
+| L11a | `--kafka-config` loses the broker login of a secured local cluster | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables` | [L11a-kafka-config-replaces-broker-login](L11a-kafka-config-replaces-broker-login.md) |
+| L11b | A `node.key` that does not match `node.crt` is accepted | fixed | `CredentialsTest.refusesTheKeyOfAnotherCertificate` | [L11b-key-does-not-match-certificate](L11b-key-does-not-match-certificate.md) |
+| L12 | A large statement ends the coordinator, and a wide query ends small workers | fixed | `SmallHeapTest.runsQueriesWithHundredsOfCalls`; see also L12a and F56 | [L12-memory-leads](L12-memory-leads.md) |
 | L12a | Large Parse messages and scripts end the coordinator | fixed | `LargeMessageTest`, `ApplyStatementTest.refusesFilesThatDoNotFitInMemory` | [L12a-large-messages](L12a-large-messages.md) |
-| L13 | Stalls after a partial cut from the brokers, a reverted topic setting or a full disk | open | none yet |  |
+| L13 | A leader that is cut off from one broker stalls a recovery | fixed | `AvailabilityTest.replacesLeaderThatCannotReachTheBrokerOfAWriter`; the fault `cut-leader-from-broker-then-kill-worker` | [L13-leader-cut-from-one-broker](L13-leader-cut-from-one-broker.md) |
+| L13a | ArrivalCheck ignores the end offsets of an upgrade | fixed | `FastClockTest.boundsNoRecordThatPrecedesTheUpgradeFromTheFirstRelease` | [L13a-arrival-check-after-upgrade](L13a-arrival-check-after-upgrade.md) |
+| L13b | A table does not recover after a result topic has refused timestamps | fixed | `TransactionSafetyTest.namesATopicThatRefusesTimestampsAndFencesItsWriter` | [L13b-refused-timestamps](L13b-refused-timestamps.md) |
 | L14 | APPLY is limited to 1 MiB, an ACL is not listed, and a URL cannot have several hosts | fixed | `ApplyStatementTest.appliesFilesThatExceedTheLimitOfOneStatement`, `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess`, `SqlUrlTest.triesEachHost` | [L14-apply-limit-acls-hosts](L14-apply-limit-acls-hosts.md) |
 | K1 | Retention removes records that the archive does not protect | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileNoCoordinatorRuns` | [K1-archive-limits](K1-archive-limits.md) |
+| K1a | retention.bytes removes waiting records after a burst of large ones | fixed | `RetentionTest.keepsTheRecordsBeforeABurstOfLargeOnesThatFollowsSmallOnes` | [K1a-size-samples-miss-a-burst](K1a-size-samples-miss-a-burst.md) |
 | K2 | The records of a side-output pass expire | fixed | `SeveralStreamsTest.keepsTheRecordsOfASideOutputPassWhileNoWorkerRuns` | [K2-side-output-pass-expires](K2-side-output-pass-expires.md) |
 | K3 | Late records after a first query's look-back scan are missing | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeALookBackOfLateRecords` | [K3-inexact-start-watermark](K3-inexact-start-watermark.md) |
-| K4 | A failed query that is dropped or replaced can leave its partitions ending at different times | partly fixed | `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete` | [K4-failed-query-partial-output](K4-failed-query-partial-output.md) |
+| K4 | A failed query that is dropped or replaced can leave its partitions ending at different times | fixed | `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete`, `completesEveryPartitionOfADroppedQueryThatFails`, `verifiesAQueryWhoseGapSpansReplacements` | [K4-failed-query-partial-output](K4-failed-query-partial-output.md) |
 | K5 | Three bundled brokers on one machine do not sync | fixed | `BrokerPropertiesTest.syncsEachWriteOfReplicatedBroker` | [K5-bundled-quorum-does-not-sync](K5-bundled-quorum-does-not-sync.md) |
-| K6 | A crash of all brokers committed half of a transaction (seed 21: 1,494 duplicates), or omits a marker | open | none yet |  |
+| K6 | The repair of a split transaction expires after a day, and a paused fencer can hide the split | partly fixed | `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused` | [K6-split-transaction](K6-split-transaction.md) |
 | K7 | ADVANCE WATERMARK hides a truncation | fixed | `StorageFaultTest.failsWhenTheWatermarkOfATruncatedPartitionIsAdvanced` | [K7-advance-hides-truncation](K7-advance-hides-truncation.md) |
-| K8 | A query whose checkpoint fits neither memory nor disk loses its state | open | expected failure `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk` | [K8-checkpoint-too-large-to-restore](K8-checkpoint-too-large-to-restore.md) |
-| K9 | A producer just beyond the skew makes retained records unreadable | open | `FastClockTest.keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](K9-arrival-bound-limit.md) |
+| K8 | A query whose checkpoint fits neither memory nor disk loses its state | fixed | `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk`, `MemoryLimitTest.keepsTheSavedStateIfAResumptionHasNoRoomEither` | [K8-checkpoint-too-large-to-restore](K8-checkpoint-too-large-to-restore.md) |
+| K8a | A failed query loses its state if the last checkpoint is inside a timestamp | fixed | `SequencerTest.takesNoCheckpointInsideATimestamp` | [K8a-checkpoint-inside-timestamp](K8a-checkpoint-inside-timestamp.md) |
+| K8b | Queries stay `failing` if all of them share the state that does not fit | fixed | `MemoryLimitTest.failsAllQueriesIfTheyShareTheStateThatDoesNotFit` | [K8b-shared-state-does-not-fit](K8b-shared-state-does-not-fit.md) |
+| K9 | A producer just beyond the skew makes retained records unreadable | partly fixed | `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](K9-arrival-bound-limit.md) |
 | K10 | Simulation seed 9500282 lacks a rejected record | cannot happen | `SideOutputOwnershipTest.commitsEachRecordOnceAcrossCatchUpsMergesAndDrops` | [K10-seed-9500282](K10-seed-9500282.md) |
 | K11 | After a broker's restart, 'idle-timeout' makes a punctual producer's records late | fixed | `IdleTimeoutTest.waitsForTheBackoffOfAStockProducer`, `waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent`, `waitsForProducersAfterAnOutageThatNoLeaderSaw` | [K11-outage-counts-as-idleness](K11-outage-counts-as-idleness.md) |
 | K12 | Stored queries keep an earlier release's wrong results | partly fixed | `DefinitionStatementsTest.correctsThePlanOfAnEarlierReleaseWithoutAStatement` | [K12-outdated-stored-plans](K12-outdated-stored-plans.md) |
 | K13 | Time zone rules come from each node's JDK | fixed | `WindowExamplesTest.takesZoneRulesFromTheReleaseInsteadOfTheJdk` | [K13-zone-rules-of-the-jdk](K13-zone-rules-of-the-jdk.md) |
 | K14 | A lost record can lie after the declared gap | fixed | `GapEndTest.resumesAboveALostRecordThatWasAheadOfItsTimestamp` | [K14-gap-end-is-an-estimate](K14-gap-end-is-an-estimate.md) |
 | K14a | RESUME AFTER GAP counts rows from before a future start | fixed | `SourceGapTest.keepsAStartThatFollowsTheGap` | [K14a-gap-ignores-future-start](K14a-gap-ignores-future-start.md) |
+| K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | not a bug | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [K14b-gap-skips-create-time-backlog](K14b-gap-skips-create-time-backlog.md) |
+| K14c | A dataflow's future start extends the gap of every resumed query | fixed | `GapEndTest.endsTheGapBeforeTheStartThatAnotherDataflowAwaits` | [K14c-future-start-extends-gap](K14c-future-start-extends-gap.md) |
 | K15 | 'latest' trusts the coordinator's clock | fixed | `QueryStartTest.startsAboveTheNewestEventWhenTheClockIsSetBack` | [K15-latest-trusts-the-clock](K15-latest-trusts-the-clock.md) |
-| K16 | Clients outside UTC read shifted timestamps | open | expected failure `PreparedStatementTest.returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
+| K16 | Clients outside UTC read shifted timestamps | partly fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`; expected failure `returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
 | K17 | A time range assumes that removed records do not matter | fixed | `CompleteAnswersTest.refusesARangeWithRemovedRowsBeforeALateRecord` | [K17-range-assumes-removed-records](K17-range-assumes-removed-records.md) |
+| K17a | An evaluation error removes its row from a preview or a time range with only a notice | fixed | `CompleteAnswersTest.failsIfAnEvaluationErrorWouldRemoveARow` | [K17a-evaluation-error-omits-row](K17a-evaluation-error-omits-row.md) |
 | K18 | A query that is resumed after its topic was deleted repeats its last seconds | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K18-deleted-topic-repeats-rows](K18-deleted-topic-repeats-rows.md) |
 | K19 | The reference disagrees with dropped queries | fixed | `OutputVerifierTest.repeatsTheComparisonWhileComparedQueriesAreDropped` | [K19-dropped-queries-and-the-reference](K19-dropped-queries-and-the-reference.md) |
-| K20 | A record that was dated in the future makes others late if it is first read after that time | open | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime` | [K20-future-record-read-late](K20-future-record-read-late.md) |
-| K20a | A slow coordinator's clock rejects punctual records at a table's first query | open | `FastClockTest.rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery` | [K20a-slow-coordinator-bounds-first-query](K20a-slow-coordinator-bounds-first-query.md) |
-| K21 | Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries | partly fixed | `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`; expected failure `reportsAFailedTransactionBlock` | [K21-protocol-and-history-details](K21-protocol-and-history-details.md) |
-| K22 | Overload ends all output | open | none yet |  |
-| K23 | Under a fetch quota, lag adds readers, which adds lag | open | none yet |  |
-| K24 | Under a request quota on a loaded machine, output and statements had not resumed after four minutes | open | none yet |  |
-| K25 | A link between two workers that stays broken stalls output at every retry | open | expected failure `AvailabilityTest.stopsRetryingALinkThatStaysBroken` | [K25-broken-link-is-retried](K25-broken-link-is-retried.md) |
+| K20 | A record that was dated in the future makes others late if it is first read after that time | partly fixed | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists` | [K20-future-record-read-late](K20-future-record-read-late.md) |
+| K20a | A slow coordinator's clock rejects punctual records at a table's first query | fixed | `FastClockTest.rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery` | [K20a-slow-coordinator-bounds-first-query](K20a-slow-coordinator-bounds-first-query.md) |
+| K21 | Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries | partly fixed | `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`, `reportsAFailedTransactionBlock`, `PreparedStatementTest.runsNoStatementOfAFailedTransactionBlock` | [K21-protocol-and-history-details](K21-protocol-and-history-details.md) |
+| K21a | `ROLLBACK` succeeds after a change that ended with `40003` | fixed | `SettingStatementsTest.refusesToRollBackAChangeWithAnUnknownOutcome` | [K21a-rollback-after-unknown-outcome](K21a-rollback-after-unknown-outcome.md) |
+| K22 | Overload ends all output | fixed | `NettyTransportTest.keepsASilentLinkWhosePeerAnswersOnAnotherConnection`, `MembershipTest.lengthensItsTimeoutOnlyWhileSeveralWorkersAreLate`, `RowBudgetTest`; the fault `saturate-network` | [K22-overload-ends-output](K22-overload-ends-output.md) |
+| K23 | Under a fetch quota, lag adds readers, which adds lag | fixed | `BrokerLimitTest.addsNoReaderOfTheSourceUnderAQuota` | [K23-fetch-quota-adds-readers](K23-fetch-quota-adds-readers.md) |
+| K24 | Under a request quota, output and statements do not resume | fixed | `BrokerLimitTest.keepsLeadingWithFewRenewalsUnderARequestQuota` | [K24-request-quota-stops-output](K24-request-quota-stops-output.md) |
+| K25 | A link between two workers that stays broken stalls output at every retry | fixed | `AvailabilityTest.stopsRetryingALinkThatStaysBroken`, `usesBothWorkersOnceTheirLinkIsRepaired` | [K25-broken-link-is-retried](K25-broken-link-is-retried.md) |
 | K26 | Queries stay suspended after a failed worker returns | fixed | `MemoryLimitTest.resumesQueriesThatTheSurvivorsOfAFailureCouldNotHold` | [K26-suspended-after-worker-failure](K26-suspended-after-worker-failure.md) |
+| K26a | A suspended query is not resumed if the new worker gets no primary task | fixed | `MemoryLimitTest.resumesAQueryAlthoughTheOthersNeedNoTaskOnTheNewWorker` | [K26a-new-worker-gets-no-task](K26a-new-worker-gets-no-task.md) |
 | K27 | A rebuild whose checkpoint exceeds the merge timeout never takes effect | fixed | `QueryReplacementTest.switchesAtAWindowBoundaryAlthoughTheMergeTimesOut` | [K27-rebuild-never-switches](K27-rebuild-never-switches.md) |
-| K28 | A failed spill disk restarts the dataflow until the disk works | open | none yet |  |
+| K28 | A failed spill disk restarts the dataflow until the disk works | partly fixed | `MemoryLimitTest.keepsWaitingRowsInMemoryWhileTheDiskFails`, `MemoryLimitTest.failsNoQueryIfWaitingRowsFitNeitherTheMemoryNorTheDisk`; expected failure `MemoryLimitTest.continuesIfWaitingRowsFitNeitherTheMemoryNorTheDisk` | [K28-failed-spill-disk](K28-failed-spill-disk.md) |
+| K28a | Without a disk, a burst of state restarts the dataflow before a query is suspended | open | expected failure `MemoryLimitTest.suspendsQueriesWithoutARestartIfABurstFillsTheMemory` | [K28a-burst-restarts-before-suspension](K28a-burst-restarts-before-suspension.md) |
 | K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
-| K30 | With slow transaction markers, statements queue behind holds for 70 to 120 s | open | none yet |  |
-| K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none yet |  |
-| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | open | none yet |  |
+| K30 | Statements queue behind slow holds, and a creation defers the start of another table | partly fixed | `QueryStartTest.startsADataflowDuringASlowCreationOnAnotherTable` | [K30-statements-wait-for-holds](K30-statements-wait-for-holds.md) |
+| K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none; it did not repeat | [K31-unexplained-stalls](K31-unexplained-stalls.md) |
+| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true` | [K32-unreserved-buffers](K32-unreserved-buffers.md) |
 | K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](K33-unbounded-step.md) |
 | K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](K34-upgrade-looks-like-truncation.md) |
 | K35 | Replaced definitions and reference versions stay in the catalog | open | expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired` | [K35-catalog-keeps-versions](K35-catalog-keeps-versions.md) |
-| K36 | `verify` runs out of heap on a dense feed | open | `VerifierMemoryTest.verifiesMoreRowsWithinTheLatenessThanFitInTheHeap` | [K36-verify-exhausts-the-heap](K36-verify-exhausts-the-heap.md) |
+| K36 | `verify` runs out of heap on a dense feed | fixed | `VerifierMemoryTest.verifiesMoreRowsWithinTheLatenessThanFitInTheHeap` | [K36-verify-exhausts-the-heap](K36-verify-exhausts-the-heap.md) |
 | K37 | An administrator can make nodes read their files, and logins are not throttled | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `TableAccessTest`, `SecuredClientTest.delaysLoginsAfterRepeatedFailures`, `LoginThrottleTest`, `TransportFuzzTest.allocatesFrameAsItsBytesArrive` | [K37-administrator-reaches-hosts](K37-administrator-reaches-hosts.md) |
-| K38 | Results take over 2 s between faults | open | none yet |  |
-| K39 | With default options, 200 workers began with too few tasks, had three false takeovers and a p99 of 17 s | open | none yet |  |
-| K40 | The default local cluster had a p99 of 4.6 s in one run of three, and brokers with logs on disk 2.7 s at 400,000 events/s | open | none yet |  |
+| K37a | `verify`, `audit` and `reference` resolve any secret that a table names | fixed | `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess` | [K37a-checkers-ignore-table-access](K37a-checkers-ignore-table-access.md) |
+| K38 | Results take over 2 s in healthy operation | partly fixed | `LatencyEstimateTest.warmsUpFromItsFirstRecordsUntilItSettles`, `isUnsettledForTwoSecondsAfterACut`; expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K38-latency-between-faults](K38-latency-between-faults.md) |
+| K39 | With default options, 200 workers began with too few tasks | open | none; it needs 200 machines | [K39-too-few-tasks-on-200-workers](K39-too-few-tasks-on-200-workers.md) |
+| K40 | The default local cluster misses 2 s in some runs | open | expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K40-default-cluster-latency](K40-default-cluster-latency.md) |
 | K41 | One query's failure restarts its whole dataflow | open | expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](K41-failure-restarts-dataflow.md) |
-| K42 | Recovery has become slower | open | none yet |  |
-| K43 | Memory tests were given larger heaps and less input | open | none yet |  |
-| K44 | The simulation omits comparisons and faults that it once had | open | none yet |  |
-| K45 | Several tests accept more than they once did | open | none yet |  |
-| K46 | CI runs 3 of 41 fault kinds on real processes, with no standby | open | none yet |  |
-| K47 | The documents contradict each other in the places that end `PROMISES.md` | open | none yet |  |
+| K42 | Recovery has become slower | open | none yet | [K42-slower-recovery](K42-slower-recovery.md) |
+| K43 | Memory tests were given larger heaps and less input | partly fixed | expected failures `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true` | [K43-weakened-memory-tests](K43-weakened-memory-tests.md) |
+| K44 | The simulation omits comparisons and faults that it once had | fixed | `ScenarioTest`, `DroppedQueryVerifierTest`, `ExpiryDuringCreationTest`, `SideOutputComparisonTest` | [K44-simulation-omits-checks](K44-simulation-omits-checks.md) |
+| K44a | A new query accepts a late record after the waiting records have expired | fixed | `ExpiryDuringCreationTest.excludesARecordThatIsLateBecauseOfAnExpiredOne` | [K44a-late-record-after-expiry](K44a-late-record-after-expiry.md) |
+| K45 | Several tests accept more than they once did | partly fixed | `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest` | [K45-tests-accept-more](K45-tests-accept-more.md) |
+| K46 | The fault test on real processes omits defaults, standbys and long runs | partly fixed | the second `scripts/fault-test` in `scripts/test` | [K46-fault-test-coverage](K46-fault-test-coverage.md) |
+| K47 | The documents contradict each other, or promise less than the brief | fixed | none for the wording; `ReadStatementsTest.previewsWithoutARecordThatAnAdvanceMakesLate` decides one case | [K47-documents-disagree](K47-documents-disagree.md) |
+| K47a | The documents let a consumer see rows again after a deleted result topic | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K47a-rows-repeat-after-deleted-topic](K47a-rows-repeat-after-deleted-topic.md) |
+| K47b | A failed side-output pass loses late records | fixed | `SeveralStreamsTest.commitsTheRetainedLateRecordsOfAPassThatHasLostOthers` | [K47b-failed-pass-loses-late-records](K47b-failed-pass-loses-late-records.md) |
+| K47c | A replacement with another join delay omits or repeats rows | partly fixed | `QuerySuccessionTest.repeatsNoRowWhenAResetLengthensTheJoinDelay`; expected failure `omitsNoRowWhenAResetShortensTheJoinDelay` | [K47c-changed-join-delay](K47c-changed-join-delay.md) |
+| K47d | Late records before a first query's start are missing on a CreateTime topic | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeLateRecordsWithOldTimestamps` | [K47d-late-records-with-old-timestamps](K47d-late-records-with-old-timestamps.md) |
 
 ## What independent tests of 0.3.0 have not exercised
 
 Promises that no test has targeted since 0.2.0:
 
 - The latency and recovery times, and everything at 200 workers.
-- Kafka quotas, refused Kafka logins, and a power loss.
-- Link cuts together with retention; the limits of memory and disk under faults.
-- node-postgres, the console in a browser with HTTPS, and the alerts in Prometheus.
+- A request quota, a saturated network, and a power loss.
 
-Fixes that no independent test has targeted: F2 to F4, F7, F13, F14, F14a, F16, F20, F28, F29, F36 to F45, F55, F56, N15, N17, F46 to F48, F50, F51, F53, F57 to F61, F6, F6a, F11, F12, K2, K7, N23, C1 to C9,
-L5, L6, K3, K5, K15, K19, K26, N12, N13, N19 to N22, N24, and N26 to N44.
+Fixes that no independent test has targeted:
+
+- F2 to F4, F6, F6a, F7, F11 to F13, F16, F46 to F48, F50, F51, F53, F57 to F61, C1 to C6, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31, N33, N36, N42 and N44.
+- K4, K6, K8b, K21a, K22 to K24, K26a, K30, K37a, K44a, K47b, L4, L11a, L11b, L13, N18a, N32, N46, N47, N51, N52, N57a, N58 to N61, and N65 to N79.
+
+Replaced tests without a second check: those in the files of K44, K45, K47b, N65, N66, N69 and N73.
 
 ## Leads
 
-None of these has been reproduced twice.
-
-- Seen in one run of two: `retention.bytes` removed waiting records after a burst of large ones, with the coordinator running. `RetentionMonitor.measureSizes` may miss the burst.
-- Seen: an upgraded Protobuf `DayOfWeek` in a `VARCHAR` changes from `3` to `WEDNESDAY`, which the upgrade notes omit.
-- Seen: a `SELECT` can fail with `55000` while retention removes a query's oldest results.
-- After `RESUME AFTER GAP` on a `CreateTime` topic, the gap reaches past the current time, so a feed of past times has no output. A failed dataflow with a future start extends every resumed query's gap.
-- A reference change just after `RESUME AFTER GAP` may move earlier changes, as in N27.
-- A live query can merge into a primary dataflow that stalled less than 2 s earlier. `DeferredSwitch` can suspend the old definition again.
-- A reference join after a delayed join uses the delayed time.
-- A copied broker at the same address under running nodes is not detected, and messages between workers name no cluster. After a change of leader, a duplicate worker may take the ID of the healthy one.
-- A configured `url` may override `BULLPEN_DATA_DIR`. Nodes do not check that `node.crt` matches `node.key`.
-- `verify`, `audit` and `reference` resolve a table's secrets without `--table-access`. `verify` exits with 0 when it names output that it could not compare.
-- An evaluation error removes its row from a preview or a time range with only a notice.
-- Seen: on a secured local cluster, `verify --kafka-config` loses the broker's login. A table without queries whose topic was created again has no preview.
-- Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
+- Seen twice on a loaded machine: after `RESUME` of nine failed queries on nine tables, which took 155 s, eight stayed `catching-up` at 100% and the ninth `starting`.
+- Read: with equally many `UNION ALL` branches, a replacement matches them by position. Reordering two and exchanging their join delays would repeat rows.
+- Read: the low watermark of K44a may remain in time ranges, for `'latest'` in a new dataflow, and when nothing was archived.
+- Seen: a lack of replicas for about 70 s fails a query until `RESUME`. With four or more brokers, that may affect default topics.
+- Seen once: 45 s after seven result topics broke together, only four queries had failed, and a healthy one was still `recovering`.
+- Seen once: after broker crashes, the leader repeatedly logged that an archive topic refused a batch.
+- Seen once: under a fetch quota with faults, two replaced queries had no output for 112 s, against 60 s for the others.
+- Seen: records 2.5 to 4 s beyond `'max-future-skew'` around a first query's start made others late.
+- Seen: a new `'earliest'` query fails if its first records expire before it reads them. The state reads `recovering` during a healthy scale-out.
+- Read: if a topic policy refuses a safe setting, the topic is created without it, with only a log line.
+- Read: `audit` may only warn about a truncated and refilled source. In `verify`, a key without any committed row is optional within a failure's interval.
+- Read: results of system tables, and old reference versions that only a cursor holds, are outside the read budget. Previews request unknown schema IDs one at a time.
+- Read: a copied broker at the same address under running nodes is not detected, and messages between workers name no cluster. After a change of leader, a duplicate worker may take the ID of the healthy one.
+- Seen: `SELECT n AS z, -n AS z ... ORDER BY z + 0` is accepted. 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
 - The adapted reproduction of F11 no longer isolates it, because its loss lies within `'max-future-skew'`.

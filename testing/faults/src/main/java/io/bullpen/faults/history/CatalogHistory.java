@@ -67,9 +67,10 @@ public record CatalogHistory(
     private static Map<Long, Long> readWriteTimes(LogService log, Namespace namespace) {
         Map<Long, Long> millisByVersion = new HashMap<>();
         PartitionScanner.scanAll(log, Runnable::run, namespace.getCatalogPartition(), record -> {
-                    long version = Long.parseLong(
-                            Objects.requireNonNull(record.getKey()).decodeUtf8());
-                    millisByVersion.putIfAbsent(version, record.getTimestampMillis());
+                    String key = Objects.requireNonNull(record.getKey()).decodeUtf8();
+                    if (!key.equals("snapshot")) {
+                        millisByVersion.putIfAbsent(Long.parseLong(key), record.getTimestampMillis());
+                    }
                 })
                 .join();
         return millisByVersion;
