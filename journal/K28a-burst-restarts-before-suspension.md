@@ -9,3 +9,5 @@ overdrawn by 56% to 104% before the suspension had freed anything. The page was 
 With the larger burst of the expected failure, the small query recovers and the output equals the reference.
 
 No fix was tried. A larger overdraft would exhaust the heap instead. Steps would have to wait for memory, but a suspension needs steps to reach its cut.
+
+With other timing, the dataflow was still `failing` 40 s after the burst. The test therefore checks the generation first.

@@ -22,8 +22,9 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         assertThat(readResults("history")).hasSize(readResults("totals").size() - 100);
     }
 
+    /** Each delay exceeds the requests with which the statement lists the offsets. */
     @ParameterizedTest
-    @ValueSource(ints = {20, 490, 510, 550})
+    @ValueSource(ints = {300, 490, 510, 550})
     void failsOnlyTheNewQueryIfItsFirstRecordsExpire(int delayMillis) {
         expireDuringCreation(delayMillis);
 

@@ -66,11 +66,11 @@ class MemoryLimitTest extends ClusterFixture {
         appendKeys(5000, 1000);
         runFeed(40_000);
 
-        assertOutputIsCurrent("small");
-        assertOutputEqualsReference();
         assertThat(getGenerationNumber("small"))
                 .as("generation after the burst")
                 .isEqualTo(generation);
+        assertOutputIsCurrent("small");
+        assertOutputEqualsReference();
     }
 
     @Test

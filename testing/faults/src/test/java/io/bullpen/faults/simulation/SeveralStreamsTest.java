@@ -169,7 +169,9 @@ class SeveralStreamsTest extends ClusterFixture {
                 .orElseThrow()
                 .removeDataflow(getProgress("spreads").entry().dataflowId(), _ -> true));
         // A pass that still has the future offsets when all queries fail waits for RESUME AFTER GAP with them.
-        assertThat(simulator.runUntil(() -> getProgress("totals").progress().dataflow().ownsFutureOffsets("events"), 10_000)).isTrue();
+        assertThat(simulator.runUntil(
+                        () -> getProgress("totals").progress().dataflow().ownsFutureOffsets("events"), 10_000))
+                .isTrue();
         cluster.startWorker("worker", 2);
         runFeed(15_000);
         assertThat(countRecords("bullpen.late.events")).isEqualTo(3);
