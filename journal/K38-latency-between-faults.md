@@ -22,3 +22,6 @@ nor decoding. One through a scratch topic has not been tried.
 
 **The feed's last second** was an error of the audit. It rounded event times to milliseconds, so a row just above the last watermark counted as final,
 although only the closing `ADVANCE WATERMARK` made it so. The audit now compares that watermark exactly, which also makes its check for early results stricter.
+
+**Runs at 26387354.** With 16 cores for the cluster and 16 for the clients, three cold starts at 200,000 trades/s peaked at 1,632, 1,672 and 1,976 ms, with queries created and dropped.
+Fault seeds 7100 to 7102, with 13 faults each at 20,000 trades/s, had 1,027, 1,978 and **6,383 ms** between faults; see [N80](N80-slow-fencing-in-planned-takeover.md). Seed 51804 passed with 910 ms.

@@ -18,3 +18,6 @@ The first two runs preceded the fix of K36. What fills the verifier's heap was n
 
 `SmallHeapTest` now runs `verify` as a process with the test's own heap size, because its `OutOfMemoryError` ended the JVM of all tests.
 The five long cases stay outside CI, as they were from their first commit. One of them alone takes ten minutes.
+
+At 206f7d81, on a less busy machine, the three expected failures still failed as expected, and the other fixed cases passed. Twelve random seeds had not finished after 35 minutes, and were
+stopped during a `verify` that had run for 8 minutes. Mix 3 was not reached.

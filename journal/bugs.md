@@ -167,6 +167,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N77 | A transaction that a recovery skipped can block its result topic for good | fixed | `QueryFailureTest.endsATransactionWhoseMarkerWasDroppedWhileItsTopicLackedReplicas` | [N77-skipped-transaction-hangs-topic](N77-skipped-transaction-hangs-topic.md) |
 | N78 | A stalled join hides a missing late record from `audit` | fixed | `AuditTest.requiresALateRecordThatAStalledJoinHasCommitted` | [N78-stalled-join-hides-late-record-from-audit](N78-stalled-join-hides-late-record-from-audit.md) |
 | N79 | Another table hides a lost time range from `audit` | fixed | `AuditTest.failsForALostRangeWhenALaterTableBeginsWithARejectedRecord` | [N79-other-table-hides-lost-range](N79-other-table-hides-lost-range.md) |
+| N80 | Fencing can stall a planned takeover for 6 s | open | none yet | [N80-slow-fencing-in-planned-takeover](N80-slow-fencing-in-planned-takeover.md) |
 | C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
 | C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
 | C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
