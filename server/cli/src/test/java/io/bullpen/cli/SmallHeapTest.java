@@ -160,10 +160,20 @@ class SmallHeapTest {
     @Stress
     @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
+        writeLargeRecordsAndVerify("--sample-queries=20");
+    }
+
+    @Test
+    @Stress
+    void verifiesTwoOf300QueriesThatSelectLargeRecords() throws Exception {
+        writeLargeRecordsAndVerify("--query=q0,q299");
+    }
+
+    private void writeLargeRecordsAndVerify(String verifyOption) throws Exception {
         startCluster(HEAP_MEBIBYTES);
         createQueries(300, _ -> TEMPLATES.getFirst());
         appendRows(8, 900_000);
-        finishDayAndVerify("--sample-queries=20");
+        finishDayAndVerify(verifyOption);
         assertNoQueryIsStopped();
     }
 
@@ -187,9 +197,19 @@ class SmallHeapTest {
     @Stress
     @ExpectedFailure(bug = "K32", message = "stopped queries")
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
-        startCluster(HEAP_MEBIBYTES);
+        run289Queries(HEAP_MEBIBYTES, 60_000);
+    }
+
+    @Test
+    @Stress
+    void runs289QueriesOnHalfTheKeysWithThreeTimesTheHeap() throws Exception {
+        run289Queries(3 * HEAP_MEBIBYTES, 30_000);
+    }
+
+    private void run289Queries(int heapMebibytes, int keyCount) throws Exception {
+        startCluster(heapMebibytes);
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
-        appendRows(60_000, 10);
+        appendRows(keyCount, 10);
         awaitCommit("unrelated", SmallHeapTest::assertNoQueryIsStopped);
         assertThat(sumMetric("bullpen_task_paged_bytes")).isPositive();
         finishDayAndVerify("--sample-queries=20");
@@ -201,6 +221,16 @@ class SmallHeapTest {
     @Stress
     @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
+        killWorkerWithLargeStateAndVerify();
+    }
+
+    @Test
+    @Stress
+    void verifiesATenthOfTheKeysOfLargeStateAfterAKill() throws Exception {
+        killWorkerWithLargeStateAndVerify("--sample-keys=0.1");
+    }
+
+    private void killWorkerWithLargeStateAndVerify(String... verifyOptions) throws Exception {
         startCluster(HEAP_MEBIBYTES);
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
         long heapBytes = (long) workers.size() * (HEAP_MEBIBYTES << 20);
@@ -215,7 +245,7 @@ class SmallHeapTest {
 
         appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
-        finishDayAndVerify();
+        finishDayAndVerify(verifyOptions);
         assertNoQueryIsStopped();
     }
 
