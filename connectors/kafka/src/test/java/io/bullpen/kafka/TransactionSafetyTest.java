@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.yammer.metrics.core.Meter;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -50,6 +52,7 @@ import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.metrics.KafkaYammerMetrics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +61,7 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends a real broker the markers that a faulty transaction coordinator would, with each version of the protocol. */
@@ -65,10 +69,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(shorts = {1, 2})
 class TransactionSafetyTest {
+    /** The response to the fencer's first {@code DescribeTransactions}. */
+    private static final int DESCRIPTION_RESPONSE_NUMBER = 3;
+
     private static BrokerCluster cluster;
 
     private final short transactionVersion;
     private final String name = "writer-" + Uuid.randomUuid();
+    private final String resultTopic = name + "-results";
     private final List<LogPartition> partitions = cluster.createPartitions(name, 2);
     private final BrokerSession session = cluster.openSession();
     private final TransactionCoordinatorClient coordinator = new TransactionCoordinatorClient(session, name);
@@ -190,6 +198,60 @@ class TransactionSafetyTest {
             Utils.sleep(1100);
         });
         assertValues("second", "third");
+    }
+
+    /** As in a planned takeover, the writer continues after the fencer has described its transaction. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void readsNoResultPartitionOfAWriterThatContinuesDuringTheFencing(boolean isOpen, boolean isFencerSlow) {
+        List<LogPartition> results = cluster.createPartitions(resultTopic, 3);
+        Supplier<List<RecordChunk>> chunks = () -> Stream.concat(Stream.of(partitions.getFirst()), results.stream())
+                .map(partition -> encodeValues(partition, List.of("row")))
+                .toList();
+        writeChunks(chunks.get());
+        commitAndAwaitMarkers();
+        if (isOpen) {
+            writeChunks(chunks.get());
+        }
+        fenceWithInterruption(DESCRIPTION_RESPONSE_NUMBER, () -> {
+            if (isOpen) {
+                commitAndAwaitMarkers();
+            }
+            writeChunks(chunks.get());
+            if (isFencerSlow) {
+                commitAndAwaitMarkers();
+                Utils.sleep(1100);
+            }
+        });
+        assertThat(countFetches(resultTopic)).as("fetches of the result topic").isZero();
+        assertThat(cluster.readValues(results.getFirst())).hasSize(isOpen || isFencerSlow ? 2 : 1);
+        assertThat(countFetches(resultTopic)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void completesATransactionThatIsSplitBetweenTopicsDuringTheFencing(boolean isResultCommitted, boolean isAborted) {
+        LogPartition result = cluster.createPartition(resultTopic);
+        commitValue("first");
+        // The restart increments the coordinator epoch.
+        cluster.stopBroker(0);
+        cluster.startBroker(0);
+        cluster.log.awaitCommits(List.of(name)).join();
+        markerCoordinatorAge = 1;
+        fenceWithInterruption(DESCRIPTION_RESPONSE_NUMBER, () -> {
+            writeChunks(List.of(
+                    encodeValues(partitions.getFirst(), List.of("second")), encodeValues(result, List.of("second"))));
+            assertThat(sendCommitMarker(
+                            isResultCommitted ? result : partitions.getFirst(),
+                            producer.epoch() + transactionVersion - 1))
+                    .containsExactly(Errors.NONE);
+            if (isAborted) {
+                abortTransaction();
+                Utils.sleep(1100);
+            }
+        });
+        assertThat(cluster.readValues(partitions.getFirst())).containsExactly("first", "second");
+        assertThat(cluster.readValues(result)).containsExactly("second");
     }
 
     @ParameterizedTest
@@ -338,6 +400,18 @@ class TransactionSafetyTest {
         return committed;
     }
 
+    private void commitAndAwaitMarkers() {
+        producer = coordinator.prepareNextTransaction(coordinator.commitTransaction(producer));
+        cluster.log.awaitCommits(List.of(name)).join();
+    }
+
+    private static long countFetches(String topic) {
+        return KafkaYammerMetrics.defaultRegistry().allMetrics().entrySet().stream()
+                .filter(metric -> metric.getKey().getMBeanName().endsWith("TotalFetchRequestsPerSec,topic=" + topic))
+                .mapToLong(metric -> ((Meter) metric.getValue()).count())
+                .sum();
+    }
+
     private void splitTransaction(LogPartition committedPartition) {
         writeChunks(encodeForEach("second"), encodeForEach("third"));
         assertThat(sendCommitMarker(committedPartition, producer.epoch() + transactionVersion - 1))
@@ -387,7 +461,7 @@ class TransactionSafetyTest {
                 (short) epoch,
                 coordinatorEpoch - markerCoordinatorAge,
                 TransactionResult.COMMIT,
-                List.of(new TopicPartition(name, partition.index())),
+                List.of(new TopicPartition(partition.topic(), partition.index())),
                 transactionVersion);
         return session.callAnyBroker(new WriteTxnMarkersRequest.Builder(List.of(marker)), WriteTxnMarkersResponse.class)
                 .errorCounts()
@@ -427,7 +501,7 @@ class TransactionSafetyTest {
             }
         };
         try (BrokerSession fencerSession = cluster.openSession(memory)) {
-            new WriterFencer(fencerSession, List.of(name)).fenceWriters(List.of(name));
+            new WriterFencer(fencerSession, List.of(name, resultTopic)).fenceWriters(List.of(name));
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
@@ -29,6 +30,7 @@ final class ProducerTail {
     /** The type of the producer's first marker after the unread part of the log. Batches without one will be committed. */
     private ControlRecordType nextMarker = ControlRecordType.COMMIT;
 
+    private int nextCoordinatorEpoch = -1;
     private long earliestOtherMarkerMillis = Long.MAX_VALUE;
     private long earliestOwnMarkerMillis = Long.MAX_VALUE;
     private short abortMarkerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
@@ -65,6 +67,11 @@ final class ProducerTail {
     /** Returns the epoch of the last committed batch, or -1 if none was found. */
     short getCommittedEpoch() {
         return committedEpoch;
+    }
+
+    /** Returns true if the marker of the last committed batch has {@code coordinatorEpoch}. */
+    boolean isCommittedBy(int coordinatorEpoch) {
+        return committedEpoch >= 0 && coordinatorEpoch >= 0 && nextCoordinatorEpoch == coordinatorEpoch;
     }
 
     /** Returns the epoch of the last abort marker that was read, or -1. */
@@ -109,7 +116,11 @@ final class ProducerTail {
 
     private void prependBatch(RecordBatch batch) {
         if (batch.isControlBatch()) {
-            batch.forEach(marker -> nextMarker = ControlRecordType.parse(marker.key()));
+            batch.forEach(record -> {
+                EndTransactionMarker marker = EndTransactionMarker.deserialize(record);
+                nextMarker = marker.controlType();
+                nextCoordinatorEpoch = marker.coordinatorEpoch();
+            });
             earliestOwnMarkerMillis = Math.min(earliestOwnMarkerMillis, batch.maxTimestamp());
             if (nextMarker == ControlRecordType.ABORT && abortMarkerEpoch < 0) {
                 abortMarkerEpoch = batch.producerEpoch();

@@ -41,22 +41,28 @@ final class TailFinder {
         return readTailsFrom(status, written, status.startMillis() - MAX_BROKER_CLOCK_SKEW_MILLIS);
     }
 
-    /**
-     * Reads a transaction whose partitions are unknown. A leader forgets a producer after {@code producer.id.expiration.ms},
-     * so the markers in the log complete the {@code described} partitions.
-     */
-    Map<LogPartition, ProducerTail> searchTails(TransactionStatus status, Set<LogPartition> described) {
-        List<LogPartition> firstPartitions = partitions.stream()
+    /** Reads those of {@code written} that belong to the first topic, back to the writer's last committed batch. */
+    Map<LogPartition, ProducerTail> readFirstTopicTails(TransactionStatus status, Collection<LogPartition> written) {
+        List<LogPartition> firstPartitions = written.stream()
                 .filter(partition -> partition.topic().equals(firstTopic))
                 .toList();
-        long earliestMillis = readTailsFrom(status, firstPartitions, Long.MIN_VALUE).values().stream()
+        return readTailsFrom(status, firstPartitions, Long.MIN_VALUE);
+    }
+
+    /**
+     * Reads a transaction whose start is unknown. A leader forgets a producer after {@code producer.id.expiration.ms}, so
+     * if it {@code mayHaveExpired}, the markers in the log complete the {@code described} partitions.
+     */
+    Map<LogPartition, ProducerTail> searchTails(
+            TransactionStatus status, Set<LogPartition> described, boolean mayHaveExpired) {
+        long earliestMillis = readFirstTopicTails(status, mayHaveExpired ? partitions : described).values().stream()
                 .mapToLong(ProducerTail::getEarliestOwnMarkerMillis)
                 .reduce(status.startMillis() < 0 ? Long.MAX_VALUE : status.startMillis(), Math::min);
         if (earliestMillis == Long.MAX_VALUE) {
             return readTailsFrom(status, described, Long.MIN_VALUE);
         }
         long minMillis = earliestMillis - MAX_BROKER_CLOCK_SKEW_MILLIS;
-        if (minMillis < scanStartMillis) {
+        if (mayHaveExpired && minMillis < scanStartMillis) {
             // The margin lets the writers that failed together share one scan.
             scanMarkers(minMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
         }

@@ -52,11 +52,14 @@ final class TransactionRepairer {
     private final Map<Long, Marker> previousMarkersByProducer = new HashMap<>();
     private final Map<Long, Observation> observationsByProducer = new HashMap<>();
 
+    /** The time since a producer was last seen without an abort, which bounds the age of its abort markers. */
+    private final Map<Long, Stopwatch> maxAbortAgesByProducer = new HashMap<>();
+
     /** The epoch of the coordinator that wrote a producer's last marker in {@code partition}, or -1 without one. */
     private record Marker(LogPartition partition, int coordinatorEpoch) {}
 
-    /** A transaction that had not ended at the start of {@code age}. */
-    private record Observation(long startMillis, boolean hasSinglePartition, Stopwatch age) {}
+    /** A transaction that was open in an earlier attempt. */
+    private record Observation(long startMillis, boolean hasSinglePartition) {}
 
     TransactionRepairer(BrokerSession session, List<String> topics) {
         this.session = session;
@@ -70,6 +73,13 @@ final class TransactionRepairer {
         return topics.removeIf(topic::equals);
     }
 
+    /** Records {@code statuses}, which were requested after the start of {@code statusAge}. */
+    void recordStatuses(List<TransactionStatus> statuses, Stopwatch statusAge) {
+        statuses.stream()
+                .filter(status -> !status.isAborting() && !status.isAborted() && !status.isFromFencer())
+                .forEach(status -> maxAbortAgesByProducer.put(status.producerId(), statusAge));
+    }
+
     /** Records what {@link #repairTransactions} needs to skip those of the {@code open} ones that one coordinator handles. */
     void prepareAborts(List<TransactionStatus> open) {
         Map<TransactionStatus, LogPartition> samples = new HashMap<>();
@@ -78,8 +88,7 @@ final class TransactionRepairer {
                     .filter(partition -> topics.contains(partition.topic()))
                     .toList();
             observationsByProducer.put(
-                    status.producerId(),
-                    new Observation(status.startMillis(), partitions.size() <= 1, new Stopwatch()));
+                    status.producerId(), new Observation(status.startMillis(), partitions.size() <= 1));
             previousMarkersByProducer.remove(status.producerId());
             if (partitions.size() > 1) {
                 samples.put(
@@ -213,11 +222,24 @@ final class TransactionRepairer {
 
     private Map<LogPartition, ProducerTail> readTails(
             TailFinder finder, TransactionStatus status, Map<LogPartition, ProducerState> states) {
-        Map<LogPartition, ProducerTail> tails = findObservation(status)
-                        .filter(observation -> observation.age().getElapsedMillis() < MIN_PRODUCER_EXPIRATION_MILLIS)
-                        .isPresent()
-                ? finder.readTails(status, states.keySet())
-                : finder.searchTails(status, states.keySet());
+        Stopwatch maxAbortAge = maxAbortAgesByProducer.get(status.producerId());
+        boolean mayHaveExpired =
+                maxAbortAge == null || maxAbortAge.getElapsedMillis() >= MIN_PRODUCER_EXPIRATION_MILLIS;
+        if (!mayHaveExpired && selectHanging(states, _ -> true).isEmpty()) {
+            // The abort markers of a split transaction have a later coordinator epoch than every commit marker.
+            int lastCoordinatorEpoch = states.values().stream()
+                    .mapToInt(ProducerState::coordinatorEpoch)
+                    .max()
+                    .orElse(-1);
+            Map<LogPartition, ProducerTail> firstTails = finder.readFirstTopicTails(status, states.keySet());
+            if (firstTails.values().stream().anyMatch(tail -> tail.isCommittedBy(lastCoordinatorEpoch))) {
+                return firstTails;
+            }
+        }
+        Map<LogPartition, ProducerTail> tails =
+                !mayHaveExpired && findObservation(status).isPresent()
+                        ? finder.readTails(status, states.keySet())
+                        : finder.searchTails(status, states.keySet(), mayHaveExpired);
         Set<LogPartition> unreadable = finder.getUnreadablePartitions();
         if (unreadable.isEmpty()) {
             return tails;

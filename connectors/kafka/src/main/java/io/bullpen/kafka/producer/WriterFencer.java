@@ -68,6 +68,7 @@ public final class WriterFencer {
         Stopwatch statusAge = new Stopwatch();
         var coordinators = TransactionCoordinatorClient.findCoordinators(session, List.copyOf(pendingIds));
         List<TransactionStatus> statuses = new TransactionInspector(session).describeTransactions(coordinators);
+        repairer.recordStatuses(statuses, statusAge);
         if (statuses.stream().allMatch(TransactionStatus::hasEnded)) {
             repairer.repairTransactions(statuses);
             fenceEnded(coordinators, statuses, statusAge, pendingIds);
