@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.BranchSignature;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
@@ -82,10 +83,9 @@ public final class CutTimes {
         if (haveEqualWindows(old, newPlan)) {
             return;
         }
-        List<DelayedWindow> revised =
-                listWindowsToAlign(listBranches(old.query().plan()), listBranches(newPlan)).stream()
-                        .map(window -> new DelayedWindow(window.window().withCurrentZoneRules(), window.delayNanos()))
-                        .toList();
+        List<DelayedWindow> revised = listWindowsToAlign(old.query().plan(), newPlan).stream()
+                .map(window -> new DelayedWindow(window.window().withCurrentZoneRules(), window.delayNanos()))
+                .toList();
         long switchNanos = findWindowBoundary(old, newPlan, earliestNanos);
         long expectedNanos = findCommonBoundary(revised, Math.max(earliestNanos, old.outputStartNanos()))
                 .orElse(switchNanos);
@@ -113,9 +113,10 @@ public final class CutTimes {
         long endNanos = suspended.getOutputEndNanos();
         List<ResultTiming> oldBranches = listBranches(suspended.query().plan());
         List<ResultTiming> newBranches = listBranches(newPlan);
+        boolean keepsWindows =
+                oldBranches.equals(newBranches) || (keepsOperators && isSubsequence(newBranches, oldBranches));
         if (endNanos == Long.MIN_VALUE
-                || oldBranches.equals(newBranches)
-                || (keepsOperators && isSubsequence(newBranches, oldBranches))) {
+                || (keepsWindows && !mayExchangeWindows(suspended.query().plan(), newPlan))) {
             return endNanos;
         }
         // No branch has a result from this time on, so the rows of the windows that were open can go to the new plan.
@@ -185,6 +186,52 @@ public final class CutTimes {
                 && !haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranchResults);
     }
 
+    /** Returns true if results can move to a branch with another join delay. */
+    public static boolean mayExchangeDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return mayExchangeBranches(oldPlan, newPlan, ResultTiming::listDelayNanos);
+    }
+
+    /** Returns true if results can move to a branch with other sessions. */
+    public static boolean mayExchangeSessions(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return mayExchangeBranches(oldPlan, newPlan, SessionSignature::describeBranches);
+    }
+
+    /**
+     * Returns true if two branches with different timing both change the rows or the values that distinguish them. Their
+     * indexes then do not show which old branch each of them continues.
+     */
+    private static boolean mayExchangeBranches(
+            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<?>> timingProperty) {
+        List<BranchSignature> oldBranches = BranchSignature.listBranches(oldPlan, timingProperty);
+        List<BranchSignature> newBranches = BranchSignature.listBranches(newPlan, timingProperty);
+        if (oldBranches.size() != newBranches.size()) {
+            return !haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranchResults);
+        }
+        for (int first = 0; first < oldBranches.size(); first++) {
+            for (int second = 0; second < first; second++) {
+                if (!oldBranches
+                                .get(first)
+                                .timing()
+                                .equals(oldBranches.get(second).timing())
+                        && changesDifferences(oldBranches, newBranches, first, second)
+                        && changesDifferences(oldBranches, newBranches, second, first)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns false if the branch at {@code index} is unchanged, or only gains or only loses differences from that at {@code otherIndex}. */
+    private static boolean changesDifferences(
+            List<BranchSignature> oldBranches, List<BranchSignature> newBranches, int index, int otherIndex) {
+        List<Object> oldDifferences = oldBranches.get(index).listDifferences(oldBranches.get(otherIndex));
+        List<Object> newDifferences = newBranches.get(index).listDifferences(newBranches.get(otherIndex));
+        return !oldBranches.get(index).contents().equals(newBranches.get(index).contents())
+                && !isSubsequence(oldDifferences, newDifferences)
+                && !isSubsequence(newDifferences, oldDifferences);
+    }
+
     private static boolean changesCountOfUnequalBranches(
             LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<?>> property) {
         List<?> oldValues = property.apply(oldPlan.root());
@@ -205,12 +252,16 @@ public final class CutTimes {
     }
 
     static boolean haveEqualWindows(QueryEntry old, LogicalPlan newPlan) {
-        return listBranches(old.query().plan()).equals(listBranches(newPlan));
+        return listBranches(old.query().plan()).equals(listBranches(newPlan))
+                && !mayExchangeWindows(old.query().plan(), newPlan);
+    }
+
+    private static boolean mayExchangeWindows(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        return mayExchangeBranches(oldPlan, newPlan, ResultTiming::listBranches);
     }
 
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {
-        List<DelayedWindow> windows =
-                listWindowsToAlign(listBranches(old.query().plan()), listBranches(newPlan));
+        List<DelayedWindow> windows = listWindowsToAlign(old.query().plan(), newPlan);
         return findCommonBoundary(windows, Math.max(earliestNanos, old.outputStartNanos()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.FEATURE_NOT_SUPPORTED,
@@ -234,9 +285,11 @@ public final class CutTimes {
     }
 
     /** A delayed branch may have no boundary in common with the others, and needs none if both plans have it. */
-    private static List<DelayedWindow> listWindowsToAlign(
-            List<ResultTiming> oldBranches, List<ResultTiming> newBranches) {
-        IntPredicate continues = index -> oldBranches.size() == newBranches.size()
+    private static List<DelayedWindow> listWindowsToAlign(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        List<ResultTiming> oldBranches = listBranches(oldPlan);
+        List<ResultTiming> newBranches = listBranches(newPlan);
+        boolean keepsOrder = oldBranches.size() == newBranches.size() && !mayExchangeWindows(oldPlan, newPlan);
+        IntPredicate continues = index -> keepsOrder
                 && oldBranches.get(index).equals(newBranches.get(index))
                 && oldBranches.get(index).hasDelayedWindow();
         return Stream.of(oldBranches, newBranches)

@@ -225,6 +225,33 @@ class DefinitionStatementsTest extends SessionFixture {
         }
     }
 
+    @Test
+    void refusesToMoveRowsBetweenBranchesWithDifferentTiming() throws InterruptedException {
+        String markouts = """
+                SELECT %s AS branch, b.ts FROM (SELECT * FROM trades WHERE %s) a
+                ASOF LEFT JOIN trades b ON a.symbol = b.symbol AND a.ts + INTERVAL '%d' SECOND >= b.ts""";
+        String sessions = """
+                SELECT %s AS branch, COUNT(*) AS n
+                FROM SESSION((SELECT * FROM trades WHERE %s) PARTITION BY symbol, DESCRIPTOR(ts), INTERVAL '%d' SECOND)
+                GROUP BY symbol, window_start, window_end""";
+        String joins = "CREATE OR REPLACE QUERY markouts AS " + markouts + " UNION ALL " + markouts;
+        String gaps = "CREATE OR REPLACE QUERY gaps AS " + sessions + " UNION ALL " + sessions;
+        String low = "SECOND(ts) < 30";
+        String high = "SECOND(ts) >= 30";
+        execute(joins.formatted("'x'", low, 5, "'x'", high, 20));
+        execute(gaps.formatted("'x'", low, 5, "'y'", low, 20));
+
+        for (String replacement : List.of(
+                joins.formatted("'x'", high, 5, "'x'", low, 20),
+                joins.formatted("'x'", low, 5, "'x'", high, 20).replace("30", "40"),
+                gaps.formatted("'y'", low, 5, "'x'", low, 20),
+                gaps.formatted("'z'", low, 5, "'x'", low, 20))) {
+            assertFails(replacement, SqlState.FEATURE_NOT_SUPPORTED, "cannot change several branches");
+        }
+        execute(joins.formatted("'x'", low, 5, "'y'", low, 20));
+        execute(gaps.formatted("'x'", low, 5, "'z'", low, 20));
+    }
+
     /** Each of {@code branches} is a letter and a join delay in seconds. */
     private static String formatMarkouts(String branches) {
         return branches.replace(" ", " UNION ALL ").replaceAll("([a-z])(\\d+)", """

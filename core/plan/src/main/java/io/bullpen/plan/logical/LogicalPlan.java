@@ -102,7 +102,7 @@ public record LogicalPlan(
         return new LogicalPlan((ProjectNode) mapNodes(root, mapper), columns);
     }
 
-    private static LogicalNode mapNodes(LogicalNode node, UnaryOperator<LogicalNode> mapper) {
+    static LogicalNode mapNodes(LogicalNode node, UnaryOperator<LogicalNode> mapper) {
         return mapper.apply(node.withInputs(
                 node.getInputs().stream().map(input -> mapNodes(input, mapper)).toList()));
     }

@@ -43,13 +43,7 @@ public final class SessionSignature {
     /** If {@code values} is empty, the columns of the next projection take its place. */
     private static List<Object> describeBranchValues(LogicalNode node, List<Expression> values) {
         if (node instanceof ProjectNode project) {
-            Map<Expression, Expression> definitions = new LinkedHashMap<>();
-            project.columns().forEach(column -> definitions.put(column.toReference(), column.expression()));
-            return describeBranchValues(
-                    project.input(),
-                    values.isEmpty()
-                            ? List.copyOf(definitions.values())
-                            : Expressions.substituteAll(values, definitions));
+            return describeBranchValues(project.input(), inlineColumns(project, values));
         }
         if (!containsUnion(node)) {
             return List.of(List.of(
@@ -62,11 +56,18 @@ public final class SessionSignature {
                 .toList();
     }
 
-    private static boolean containsUnion(LogicalNode node) {
+    /** Returns {@code values}, or all columns of {@code project} if it is empty, as expressions over the input. */
+    static List<Expression> inlineColumns(ProjectNode project, List<Expression> values) {
+        Map<Expression, Expression> definitions = new LinkedHashMap<>();
+        project.columns().forEach(column -> definitions.put(column.toReference(), column.expression()));
+        return values.isEmpty() ? List.copyOf(definitions.values()) : Expressions.substituteAll(values, definitions);
+    }
+
+    static boolean containsUnion(LogicalNode node) {
         return node instanceof UnionNode || node.getInputs().stream().anyMatch(SessionSignature::containsUnion);
     }
 
-    private static Object describeRows(LogicalNode node) {
+    static Object describeRows(LogicalNode node) {
         return switch (node) {
             case ScanNode scan -> scan.table().name();
             case ProjectNode _, OverNode _ -> describeRows(node.getInputs().getFirst());
@@ -88,7 +89,7 @@ public final class SessionSignature {
     }
 
     /** Describes {@code value} of each row that {@code node} produces, without the names of intermediate columns. */
-    private static Object describeValue(LogicalNode node, Expression value) {
+    static Object describeValue(LogicalNode node, Expression value) {
         if (value instanceof Call call) {
             return List.of(
                     call.function(),

@@ -39,7 +39,7 @@ final class QueryReplacement {
         ChangeContext recording = context.withHistory(Action.REPLACE, ObjectKind.QUERY, draft.name(), draft.sql());
         boolean discardsState = draft.options().discardsState();
         if (discardsState && !writer.hasRecordedEnd()) {
-            checkResetDelays(context, writer.query().plan(), draft.plan());
+            checkResetDelays(writer.query().plan(), draft.plan());
         }
         if (!discardsState
                 && old.suspension() == null
@@ -133,9 +133,12 @@ final class QueryReplacement {
                     "a replacement cannot both add or remove a branch and change another if their join delays or sessions differ;"
                             + " make the second change after the first has applied");
         }
+        if (CutTimes.mayExchangeDelays(oldPlan, draft.plan()) || CutTimes.mayExchangeSessions(oldPlan, draft.plan())) {
+            throw refuseExchange();
+        }
     }
 
-    private static void checkResetDelays(ChangeContext context, LogicalPlan oldPlan, LogicalPlan newPlan) {
+    private static void checkResetDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
         if (CutTimes.repeatsLeftRows(oldPlan, newPlan)) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -144,11 +147,23 @@ final class QueryReplacement {
                             .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
         }
         if (CutTimes.lengthensDelay(/* oldPlan= */ newPlan, /* newPlan= */ oldPlan)) {
-            context.notices()
-                    .accept(
-                            "the join delay falls from %s to %s, so 'state' = 'empty' discards the waiting left rows within the difference"
-                                    .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    ("a replacement cannot shorten the join delay from %s to %s, because the waiting left rows would be omitted;"
+                                    + " create the new definition under another name")
+                            .formatted(formatDelays(oldPlan), formatDelays(newPlan)));
         }
+        if (!CutTimes.lengthensDelay(oldPlan, newPlan) && CutTimes.mayExchangeDelays(oldPlan, newPlan)) {
+            throw refuseExchange();
+        }
+    }
+
+    private static QueryException refuseExchange() {
+        return new QueryException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a replacement cannot change several branches with different join delays or sessions in the rows or values that"
+                        + " distinguish them, because rows that move between them would be omitted or repeated; change one branch"
+                        + " at a time, or create the new definition under another name");
     }
 
     private static String formatSessionGaps(LogicalPlan plan) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -291,14 +291,44 @@ class QuerySuccessionTest extends SuccessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K47c", message = "the index of the first source row")
     void omitsNoRowWhenAResetShortensTheJoinDelay() {
         execute("CREATE QUERY actual AS " + formatMarkouts(5));
         runFeed(8000);
 
-        resetQuery(formatMarkouts(2));
+        assertThatThrownBy(() -> resetQuery(formatMarkouts(2))).hasMessageContaining("would be omitted");
 
         assertEachRowHasOneResult(1);
+    }
+
+    @Test
+    void refusesToExchangeTheJoinDelaysOfBranches() {
+        execute("CREATE QUERY actual AS " + formatMarkouts(3, 10));
+        runFeed(12_000);
+        String exchanged = exchangeBranchLabels(formatMarkouts(3, 10));
+
+        assertThatThrownBy(() -> replaceQuery(exchanged)).hasMessageContaining("cannot change several branches");
+        assertThatThrownBy(() -> resetQuery(exchanged)).hasMessageContaining("cannot change several branches");
+        replaceQuery(formatMarkouts(3, 10).replace("AS branch,", "AS branch, UPPER(name) AS code,"));
+        replaceQuery(formatMarkouts(3, 10).replace("AS branch,", "AS branch, LOWER(name) AS code,"));
+
+        assertEachRowHasOneResult(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 3", "true, 3"})
+    void exchangesTheWindowsOfBranchesAtACommonBoundary(boolean suspended, int delaySeconds) {
+        String sql = formatUnion(
+                formatJoin(formatBars(1), ROWS, delaySeconds), formatJoin(formatBars(20), ROWS, delaySeconds));
+        execute("CREATE QUERY actual AS " + sql);
+        runFeed(8000);
+        runFeedUntilSecond(31);
+        if (suspended) {
+            suspendQuery();
+        }
+
+        replaceQuery(exchangeBranchLabels(sql));
+
+        assertEachRowHasOneResult(2);
     }
 
     @Test
@@ -355,6 +385,10 @@ class QuerySuccessionTest extends SuccessionFixture {
         return formatUnion(IntStream.of(delaySeconds)
                 .mapToObj(delay -> formatJoin(ROWS, ROWS, delay))
                 .toArray(String[]::new));
+    }
+
+    private static String exchangeBranchLabels(String union) {
+        return union.replace("1 AS branch", "0 AS branch").replaceFirst("0 AS branch", "1 AS branch");
     }
 
     private void exceedStateLimit() {

@@ -1,0 +1,108 @@
+package io.bullpen.plan.logical;
+
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Describes the union branches that share a timing: a join delay, windows or sessions. It serves only for comparison.
+ *
+ * @param timing differs between two branches of a plan if their results can have different times
+ * @param contents the rows and then the values of the branches, described without their timing
+ */
+public record BranchSignature(List<Object> timing, List<Object> contents) {
+    private static final Window PLACEHOLDER_WINDOW = new Window(Window.Kind.TUMBLE, 1, 1, 0);
+
+    /** {@code timingProperty} lists the timing of each branch of a node. A union is divided only if those differ. */
+    public static List<BranchSignature> listBranches(LogicalPlan plan, Function<LogicalNode, List<?>> timingProperty) {
+        return listBranches(plan.root(), timingProperty, List.of(), List.of());
+    }
+
+    /** Returns the elements of {@link #contents} that differ from those of {@code other} at the same index. */
+    public List<Object> listDifferences(BranchSignature other) {
+        return IntStream.range(0, contents.size())
+                .filter(index ->
+                        index >= other.contents.size() || !contents.get(index).equals(other.contents.get(index)))
+                .mapToObj(contents::get)
+                .toList();
+    }
+
+    private static List<BranchSignature> listBranches(
+            LogicalNode node,
+            Function<LogicalNode, List<?>> timingProperty,
+            List<Object> outerTiming,
+            List<Expression> values) {
+        if (node instanceof ProjectNode project) {
+            return listBranches(
+                    project.input(), timingProperty, outerTiming, SessionSignature.inlineColumns(project, values));
+        }
+        List<?> ownTiming = timingProperty.apply(node).stream().distinct().toList();
+        List<Object> timing = List.of(outerTiming, ownTiming);
+        if (ownTiming.size() == 1 || !SessionSignature.containsUnion(node)) {
+            return List.of(new BranchSignature(timing, describeContents(node, values)));
+        }
+        Function<LogicalNode, List<BranchSignature>> inputBranches = switch (node) {
+            case UnionNode _ -> input -> listBranches(input, timingProperty, outerTiming, values);
+            case FilterNode filter
+            when !values.isEmpty() ->
+                input -> listBranches(
+                        input,
+                        timingProperty,
+                        outerTiming,
+                        Stream.concat(values.stream(), Stream.of(filter.predicate()))
+                                .toList());
+            default -> input -> listBranches(input, timingProperty, timing, List.of());
+        };
+        return node.getInputs().stream()
+                .map(inputBranches)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<Object> describeContents(LogicalNode node, List<Expression> values) {
+        LogicalNode untimed = LogicalPlan.mapNodes(node, BranchSignature::removeTiming);
+        // The filters are part of the rows, and would otherwise make all values of two branches differ.
+        LogicalNode unfiltered =
+                LogicalPlan.mapNodes(untimed, other -> other instanceof FilterNode filter ? filter.input() : other);
+        List<Object> contents = new ArrayList<>();
+        contents.add(SessionSignature.describeRows(untimed));
+        values.forEach(value -> contents.add(SessionSignature.describeValue(unfiltered, value)));
+        return contents;
+    }
+
+    private static LogicalNode removeTiming(LogicalNode node) {
+        return switch (node) {
+            case StreamJoinNode join ->
+                new StreamJoinNode(
+                        join.left(),
+                        join.right(),
+                        join.leftKeys(),
+                        join.rightKeys(),
+                        new JoinRange(0, 0, join.range().asOf()),
+                        join.condition(),
+                        join.outer());
+            case SessionAggregateNode session ->
+                new SessionAggregateNode(
+                        session.input(),
+                        0,
+                        session.keys(),
+                        session.windowStart(),
+                        session.windowEnd(),
+                        session.calls());
+            case WindowAggregateNode aggregate ->
+                new WindowAggregateNode(
+                        aggregate.input(),
+                        PLACEHOLDER_WINDOW,
+                        aggregate.keys(),
+                        aggregate.windowStart(),
+                        aggregate.windowEnd(),
+                        aggregate.calls(),
+                        /* awaitsInput= */ false);
+            default -> node;
+        };
+    }
+}
