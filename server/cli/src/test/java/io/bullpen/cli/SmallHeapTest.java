@@ -158,7 +158,6 @@ class SmallHeapTest {
 
     @Test
     @Stress
-    @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void writesLargeRecordsThat300QueriesSelect() throws Exception {
         writeLargeRecordsAndVerify("--sample-queries=20");
     }
@@ -219,7 +218,6 @@ class SmallHeapTest {
     /** The survivor holds nine times its heap. */
     @Test
     @Stress
-    @ExpectedFailure(bug = "K43", message = "OutOfMemoryError")
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
         killWorkerWithLargeStateAndVerify();
     }

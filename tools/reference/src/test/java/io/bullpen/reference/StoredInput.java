@@ -106,6 +106,10 @@ public final class StoredInput {
     }
 
     public void addQuery(String name, String sql, long startNanos, long endNanos) {
+        addQuery(name, sql, startNanos, endNanos, Namespace.DEFAULT.getResultTopic(name));
+    }
+
+    public void addQuery(String name, String sql, long startNanos, long endNanos, String topic) {
         LogicalPlan plan = QueryTranslator.translateQuery(
                 SqlText.of(sql),
                 catalog.streams().values().stream()
@@ -117,7 +121,7 @@ public final class StoredInput {
                 query,
                 0,
                 endNanos,
-                Namespace.DEFAULT.getResultTopic(name),
+                topic,
                 sql,
                 "owner",
                 new TreeMap<>(),

@@ -6,6 +6,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.ReferenceExecutor;
+import io.bullpen.reference.encoding.ResultPartitioner;
 import io.bullpen.reference.encoding.RowFormats;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -58,6 +59,12 @@ final class CollectedOutput {
                         .as("key %s of %s", key, label)
                         .isEqualTo(
                                 rows.stream().map(row -> encodeRow(query, row)).toList()));
+        var partitioner = new ResultPartitioner(query);
+        expected.rowsByKey()
+                .keySet()
+                .forEach(key -> assertThat(partitionsByQueryAndKey.get(query.id() + ":" + keyFormatter.apply(key)))
+                        .as("partition of key %s of %s", key, label)
+                        .isEqualTo(partitioner.computePartition(key)));
 
         assertThat(errorsByQuery.getOrDefault(query.id(), List.of()).stream()
                         .sorted()

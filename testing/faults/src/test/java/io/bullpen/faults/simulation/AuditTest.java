@@ -92,7 +92,7 @@ class AuditTest extends ClusterFixture {
 
         assertThat(store.runAudit(
                                 simulator,
-                                new AuditSnapshot(getCatalog(), List.of(changed), Map.of()),
+                                new AuditSnapshot(getCatalog(), List.of(changed), Map.of(), Map.of()),
                                 AuditPeriod.UNBOUNDED)
                         .listProblems())
                 .hasSize(2)
@@ -148,6 +148,23 @@ class AuditTest extends ClusterFixture {
                 .singleElement()
                 .asString()
                 .contains("has stopped reading events", "offset 61");
+    }
+
+    @Test
+    void failsWhenTheSourceWasTruncatedAndHasGrownAgain() {
+        log.truncateRecords(new LogPartition("events", 0), 40);
+        for (int index = 0; index < 40; index++) {
+            appendEvent(0, 0);
+        }
+        runFeed(2000);
+
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).listProblems())
+                .singleElement()
+                .asString()
+                .contains("partition 0 of events", "truncated below offset");
+
+        resumeAfterGap();
+        assertThat(runAudit(AuditPeriod.UNBOUNDED).listProblems()).isEmpty();
     }
 
     @Test
@@ -293,7 +310,7 @@ class AuditTest extends ClusterFixture {
     void countsARecordAsUnauditedUntilItsSideOutputIsCommitted() {
         commitLateHistoryInStalledJoin();
         AuditSnapshot committed = readSnapshot(getCatalog());
-        AuditSnapshot uncommitted = new AuditSnapshot(committed.catalog(), committed.checkpoints(), Map.of());
+        AuditSnapshot uncommitted = new AuditSnapshot(committed.catalog(), committed.checkpoints(), Map.of(), Map.of());
 
         AuditReport before = store.runAudit(simulator, uncommitted, AuditPeriod.UNBOUNDED);
         AuditReport after = store.runAudit(simulator, committed, AuditPeriod.UNBOUNDED);

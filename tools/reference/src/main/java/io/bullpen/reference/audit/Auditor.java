@@ -44,6 +44,8 @@ public final class Auditor {
                 (hasReaders ? otherProblems : warnings).add(replacement.get());
                 continue;
             }
+            otherProblems.addAll(
+                    snapshot.truncations().getOrDefault(stream.table().name(), Set.of()));
             StreamAuditor auditor = new StreamAuditor(store, namespace, snapshot, stream);
             List<ReplayMark> allMarks = new ArrayList<>();
             for (List<ReplayMark> marks : groupMarksByDataflow(catalog, stream, checkpoints)) {

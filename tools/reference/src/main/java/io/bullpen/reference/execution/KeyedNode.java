@@ -15,7 +15,10 @@ import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
+import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.Evaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,40 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
             }
         }
         return keyedNodes;
+    }
+
+    /** Returns true if all state of {@code plan} belongs to single result keys of one node. */
+    public static boolean hasIndependentKeys(LogicalPlan plan) {
+        List<KeyedNode> nodes = listNodes(plan);
+        return nodes.size() == 1
+                && nodes.getFirst().node().getInputs().size() == 1
+                && !nodes.getFirst().keys().isEmpty();
+    }
+
+    /** Is {@link #createKeyFilter}, except that earlier errors, and rows whose key fails, belong to the empty key. */
+    RowOperator createShardFilter(Predicate<List<@Nullable Object>> shardFilter) {
+        List<Evaluator> evaluators = RowOperators.createInterpreter(input).bindExpressions(keys);
+        boolean keepsErrors = shardFilter.test(List.of());
+        return new RowOperator() {
+            @Override
+            public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
+                if (!keepsErrors) {
+                    output.removedRows().clear();
+                }
+                for (EventRow row : rows) {
+                    @Nullable Object[] key = Evaluator.evaluateAll(evaluators, row.values());
+                    if (BoxedValues.findError(key) == null ? shardFilter.test(Arrays.asList(key)) : keepsErrors) {
+                        output.addRow(row);
+                    }
+                }
+            }
+
+            // Only a stateful operator receives an output that has the earlier errors.
+            @Override
+            public boolean hasState() {
+                return true;
+            }
+        };
     }
 
     /** Creates an operator that keeps the input rows whose key satisfies {@code keyFilter}. */

@@ -58,7 +58,7 @@ public final class QueryTree {
 
     /** Discards all but the first {@code queryCount} queries, and their state. */
     public void retainQueries(int queryCount) {
-        queries = queries.subList(0, queryCount);
+        queries = List.copyOf(queries.subList(0, queryCount));
         roots.values().removeIf(root -> root.queryIndex() >= queryCount);
         roots.values().forEach(root -> pruneNodes(root.children().values()));
     }
@@ -66,6 +66,7 @@ public final class QueryTree {
     private void addQuery(int index, RowOperators operators) {
         ReferenceQuery query = queries.get(index);
         Predicate<List<@Nullable Object>> keyFilter = query.keyFilter();
+        Predicate<List<@Nullable Object>> shardFilter = query.shardFilter();
         List<KeyedNode> keyedNodes = KeyedNode.listNodes(query.plan());
         List<LogicalNode> path = new ArrayList<>(List.of(query.plan().root()));
         while (path.getFirst().getInputs().size() == 1) {
@@ -84,6 +85,9 @@ public final class QueryTree {
                 : Math.max(1, path.lastIndexOf(keyedNodes.getLast().node()));
         for (int nodeIndex = 1; nodeIndex < path.size(); nodeIndex++) {
             LogicalNode node = path.get(nodeIndex);
+            if (shardFilter != null && nodeIndex == filterIndex) {
+                level = addNode(level, index, index, () -> keyedNodes.getLast().createShardFilter(shardFilter));
+            }
             if (keyFilter != null && nodeIndex == filterIndex) {
                 level = addNode(level, index, index, () -> keyedNodes.getLast().createKeyFilter(keyFilter));
             }

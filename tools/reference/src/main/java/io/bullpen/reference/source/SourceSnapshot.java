@@ -4,6 +4,7 @@ import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The stored input of one stream, up to some moment.
@@ -48,7 +50,7 @@ public record SourceSnapshot(
         List<SourcePoint> advances = new ArrayList<>(stream.advances());
         for (int partition = 0; partition < ranges.size(); partition++) {
             OffsetRange stored = ranges.get(partition);
-            if (stored.start() > 0 || !catalog.listGaps(name).isEmpty()) {
+            if (stored.start() > 0 || catalog.listGaps(name).stream().anyMatch(SourceGap::affectsResults)) {
                 checkRetention(catalog, queries, stream.table(), partition, stored.start());
                 SourcePoint start = findStartPoint(catalog, name, partition, stored);
                 ranges.set(partition, new OffsetRange(start.offset(), stored.end()));
@@ -80,6 +82,19 @@ public record SourceSnapshot(
     /** Returns the number of offsets, which includes transaction markers and aborted records. */
     public long countRecords() {
         return ranges.stream().mapToLong(range -> range.end() - range.start()).sum();
+    }
+
+    /** Returns the input from {@code starts}, one for each partition, up to the beginning of {@code later}. */
+    public static SourceSnapshot ofPrefix(StreamEntry stream, List<SourcePoint> starts, List<OffsetRange> later) {
+        return new SourceSnapshot(
+                stream.table(),
+                starts.stream()
+                        .map(start -> new OffsetRange(
+                                start.offset(), later.get(start.partition()).start()))
+                        .toList(),
+                Stream.concat(stream.advances().stream(), starts.stream()).toList(),
+                stream.arrivalBounds(),
+                stream.schemaHistory());
     }
 
     SourceSnapshot withRanges(List<OffsetRange> newRanges) {

@@ -213,14 +213,35 @@ public final class OutputVerifier {
             List<SideOutputComparison> sideOutputs) {
         VerificationReport report =
                 new VerificationPass(context, tables, queries, sideOutputs).compareOutput(isMemoryLow);
-        int queriesPerPass = report.rowCounts().size();
+        boolean needsShards = report.rowCounts().isEmpty();
+        int queriesPerPass = Math.max(1, report.rowCounts().size());
         while (report.differences().isEmpty() && report.rowCounts().size() < queries.size()) {
             List<QueryVersions> candidates = queries.stream()
                     .skip(report.rowCounts().size())
                     .limit(queriesPerPass)
                     .toList();
-            report = report.mergeWith(
-                    new VerificationPass(context, tables, candidates, List.of()).compareOutput(isMemoryLow));
+            VerificationReport added = needsShards
+                    ? compareShards(context, tables, candidates.getFirst(), KeyShard.MIN_SHARD_COUNT)
+                    : new VerificationPass(context, tables, candidates, List.of()).compareOutput(isMemoryLow);
+            needsShards = added.rowCounts().isEmpty();
+            report = report.mergeWith(added);
+        }
+        return report;
+    }
+
+    /** Compares {@code query} in one pass per shard of its keys. If a shard exceeds the heap, it starts again with twice as many. */
+    private VerificationReport compareShards(
+            VerificationContext context, List<StreamTable> tables, QueryVersions query, int shardCount) {
+        TopicComparison errors = VerificationPass.createErrorComparison(context);
+        VerificationReport report = VerificationReport.createEmpty(options, List.of(), List.of());
+        for (int index = 0; index < shardCount && report.differences().isEmpty(); index++) {
+            VerificationReport added = new VerificationPass(
+                            context, tables, query, new KeyShard(index, shardCount), errors)
+                    .compareOutput(isMemoryLow);
+            if (added.rowCounts().isEmpty() && added.differences().isEmpty()) {
+                return compareShards(context, tables, query, 2 * shardCount);
+            }
+            report = report.mergeWith(added);
         }
         return report;
     }

@@ -4,26 +4,35 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.reference.encoding.ResultPartitioner;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
+import io.bullpen.reference.execution.KeyedNode;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RowOutput;
+import io.bullpen.reference.source.RecordedGaps;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the result topic of one query with the reference's rows. */
 final class QueryComparison {
+    /** The estimated heap of an unmatched row, apart from its value. */
+    private static final long ROW_BYTES = 400;
+
+    private static final long MEMORY_CHECK_INTERVAL_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
     private final QueryVersions query;
     private final TopicComparison topic;
     private final @Nullable KeySample keySample;
+    private final @Nullable KeyShard keyShard;
+    private final Map<Integer, ResultPartitioner> partitionersById = new HashMap<>();
+    private boolean abandoned;
 
     /** By version ID, the failures that left its rows in some partitions, beyond its end. */
     private final Map<Integer, QueryFailure> partialFailures = new HashMap<>();
@@ -37,7 +46,12 @@ final class QueryComparison {
     /** By version ID, the time from which its entry of {@link #partialFailures} applies, unless that is its whole output. */
     private final Map<Integer, Long> partialStartTimes = new HashMap<>();
 
-    QueryComparison(VerificationContext context, QueryVersions query, @Nullable KeySample keySample) {
+    QueryComparison(
+            VerificationContext context,
+            QueryVersions query,
+            @Nullable KeySample keySample,
+            @Nullable KeyShard keyShard) {
+        this.keyShard = keyShard;
         this.keySample = keySample;
         this.query = query;
         var failures = new FailureIntervals(context.catalog());
@@ -53,9 +67,7 @@ final class QueryComparison {
                 query.getTopic(),
                 value -> RowFormats.describeRow(value, newest.plan().columns(), newest.format()));
 
-        if (keySample != null) {
-            topic.retainKeys(keySample);
-        }
+        topic.retainKeys(key -> (keyShard == null || keyShard.test(key)) && (keySample == null || keySample.test(key)));
     }
 
     private void extendOutput(QueryEntry writer, QueryFailure failure) {
@@ -85,42 +97,79 @@ final class QueryComparison {
         return query.entries().stream().map(entry -> {
             var keyFormatter = RowFormats.createKeyFormatter(entry.query().plan());
             return ReferenceQuery.of(
-                    extendedVersions.getOrDefault(entry.query().id(), entry),
-                    keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)));
+                            extendedVersions.getOrDefault(entry.query().id(), entry),
+                            keySample == null ? null : key -> keySample.test(keyFormatter.apply(key)))
+                    .withShardFilter(keyShard == null ? null : key -> keyShard.test(keyFormatter.apply(key)));
         });
     }
 
-    /** Compares the next rows, which {@code outputById} supplies for each version of the query. */
-    void compareRows(IntFunction<RowOutput> outputById) {
+    /** Returns true if passes over fewer keys would need less memory. */
+    boolean isDivisible() {
+        return keyShard == null
+                ? query.entries().stream()
+                        .allMatch(entry ->
+                                KeyedNode.hasIndependentKeys(entry.query().plan()))
+                : keyShard.isDivisible();
+    }
+
+    /** Returns true if {@link #compareRows} has skipped rows for lack of memory, so that another pass must compare the query. */
+    boolean isAbandoned() {
+        return abandoned;
+    }
+
+    /**
+     * Returns true if the removed records of the topic may precede the query. Only a topic that {@code 'topic'} names can
+     * be older than its query, and only a comparison of all keys shows that no expected row was removed.
+     */
+    boolean mayFollowRemovedRecords(VerificationContext context) {
+        return keySample == null
+                && !query.getTopic().equals(context.namespace().getResultTopic(query.getName()))
+                && !new RecordedGaps(context.catalog())
+                        .followsGap(query.entries().getFirst());
+    }
+
+    /** Compares the next rows, which {@code outputById} supplies for each version. One window can have a row for every key. */
+    void compareRows(IntFunction<RowOutput> outputById, BooleanSupplier shouldAbandon) {
+        long uncheckedBytes = 0;
         for (QueryEntry entry : extendedVersions.values()) {
             StandingQuery version = entry.query();
             var keyFormatter = RowFormats.createKeyFormatter(version.plan());
             for (EventRow row : outputById.apply(version.id()).rows()) {
-                Set<Integer> omittingPartitions = findOmittingPartitions(entry, row);
-                topic.expectRow(
-                        keyFormatter.apply(row.key()), RowFormats.encodeRow(row.values(), version), omittingPartitions);
+                if (isOmitted(entry, row)) {
+                    continue;
+                }
+                byte[] value = RowFormats.encodeRow(row.values(), version);
+                topic.expectRow(keyFormatter.apply(row.key()), value);
+                uncheckedBytes += ROW_BYTES + Math.min(value.length, Abbreviations.MAX_LENGTH);
+                if (uncheckedBytes > MEMORY_CHECK_INTERVAL_BYTES) {
+                    uncheckedBytes = 0;
+                    if (shouldAbandon.getAsBoolean()) {
+                        abandoned = true;
+                        return;
+                    }
+                }
             }
         }
         topic.readAhead();
     }
 
-    /** Returns the partitions that lack {@code row} if its key is in them, because a failure stopped each at its own position. */
-    private Set<Integer> findOmittingPartitions(QueryEntry entry, EventRow row) {
+    /** Returns true if the topic lacks {@code row}, because a failure stopped each partition at its own position. */
+    private boolean isOmitted(QueryEntry entry, EventRow row) {
         QueryFailure partial =
                 row.timeNanos() < partialStartTimes.getOrDefault(entry.query().id(), Long.MIN_VALUE)
                         ? null
                         : partialFailures.get(entry.query().id());
         QueryFailure deletion = deletions.get(entry.query().id());
         if (partial == null && deletion == null) {
-            return Set.of();
+            return false;
         }
-        return IntStream.range(0, entry.query().partitionCount())
-                .filter(partition -> (partial != null && !wasCommitted(partial, partition, row))
-                        || (deletion != null
-                                && row.timeNanos() >= deletion.startNanos()
-                                && wasCommitted(deletion, partition, row)))
-                .boxed()
-                .collect(Collectors.toSet());
+        int partition = partitionersById
+                .computeIfAbsent(entry.query().id(), _ -> new ResultPartitioner(entry.query()))
+                .computePartition(row.key());
+        return (partial != null && !wasCommitted(partial, partition, row))
+                || (deletion != null
+                        && row.timeNanos() >= deletion.startNanos()
+                        && wasCommitted(deletion, partition, row));
     }
 
     private static boolean wasCommitted(QueryFailure failure, int partition, EventRow row) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +17,18 @@ import org.jspecify.annotations.Nullable;
  * await their counterpart are stored.
  */
 final class SequenceMatcher {
+    /** Once the stored values have this size, further ones are abbreviated. */
+    private static final int MAX_COMPLETE_BYTES = 256 << 10;
+
     private final Function<byte[], String> valueFormatter;
     private final Map<@Nullable String, KeyState> keys = new LinkedHashMap<>();
     private final int[] unmatchedCounts;
     private long missingCount;
     private long matchedCount;
+    private long storedBytes;
     private @Nullable String difference;
 
-    private record Expected(byte[] value, boolean required, Set<Integer> omittingPartitions) {}
+    private record Expected(byte[] value, boolean required) {}
 
     private record Committed(byte[] value, int partition, long offset) {}
 
@@ -43,40 +46,28 @@ final class SequenceMatcher {
 
     /** Adds a record that must be committed if {@code required}, and otherwise may be. */
     void addExpected(@Nullable String key, byte[] value, boolean required) {
-        addExpected(key, value, required, Set.of());
-    }
-
-    /** Adds a record that is absent if {@code key} is in one of {@code omittingPartitions}. Such a record is not {@code required}. */
-    void addExpected(@Nullable String key, byte[] value, boolean required, Set<Integer> omittingPartitions) {
         KeyState state = keys.computeIfAbsent(key, _ -> new KeyState());
-        state.expected.add(new Expected(value, required, omittingPartitions));
+        state.expected.add(new Expected(storeValue(value), required));
         missingCount += required ? 1 : 0;
         matchRecords(key, state);
     }
 
     void addCommitted(@Nullable String key, byte[] value, int partition, long offset) {
         KeyState state = keys.computeIfAbsent(key, _ -> new KeyState());
-        state.committed.add(new Committed(value, partition, offset));
+        state.committed.add(new Committed(storeValue(value), partition, offset));
         unmatchedCounts[partition]++;
         matchRecords(key, state);
     }
 
-    /** Requires each record that only some partitions omit, if {@code partitionsByKey} has its key in another one. */
-    void requireUnomittedRecords(Map<@Nullable String, Integer> partitionsByKey) {
-        keys.forEach((key, state) -> {
-            Integer partition = partitionsByKey.get(key);
-            for (int remainingCount = state.expected.size();
-                    partition != null && remainingCount > 0;
-                    remainingCount--) {
-                Expected record = state.expected.remove();
-                if (!record.omittingPartitions().isEmpty()
-                        && !record.omittingPartitions().contains(partition)) {
-                    record = new Expected(record.value(), true, Set.of());
-                    missingCount++;
-                }
-                state.expected.add(record);
-            }
-        });
+    private byte[] storeValue(byte[] value) {
+        byte[] stored = storedBytes + value.length > MAX_COMPLETE_BYTES ? Abbreviations.abbreviateValue(value) : value;
+        storedBytes += stored.length;
+        return stored;
+    }
+
+    /** Returns true if an expected record, required or not, is not known to be committed. */
+    boolean hasUncommittedRecords() {
+        return keys.values().stream().anyMatch(state -> !state.expected.isEmpty());
     }
 
     /** Discards the stored records of the keys that do not satisfy {@code keyFilter}. */
@@ -134,14 +125,6 @@ final class SequenceMatcher {
     }
 
     private void matchRecords(@Nullable String key, KeyState state) {
-        while (!state.expected.isEmpty()
-                && !state.committed.isEmpty()
-                && state.expected
-                        .element()
-                        .omittingPartitions()
-                        .contains(state.committed.element().partition())) {
-            state.expected.remove();
-        }
         if (state.expected.isEmpty() || state.committed.isEmpty()) {
             return;
         }
@@ -149,7 +132,11 @@ final class SequenceMatcher {
         Committed committed = state.committed.remove();
         missingCount -= expected.required() ? 1 : 0;
         unmatchedCounts[committed.partition()]--;
-        if (Arrays.equals(expected.value(), committed.value())) {
+        storedBytes -= expected.value().length + committed.value().length;
+        if (Arrays.equals(expected.value(), committed.value())
+                || Arrays.equals(
+                        Abbreviations.abbreviateValue(expected.value()),
+                        Abbreviations.abbreviateValue(committed.value()))) {
             matchedCount++;
         } else if (difference == null) {
             reportDifference(

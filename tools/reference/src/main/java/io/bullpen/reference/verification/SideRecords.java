@@ -3,6 +3,7 @@ package io.bullpen.reference.verification;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.RemovedRow;
@@ -66,6 +67,16 @@ final class SideRecords {
 
     static String normalizeError(byte[] json) {
         return normalizeRecord(json, ERROR_FIELDS);
+    }
+
+    /** Returns the source position and watermark that a late or rejected record states. A malformed one has partition -1. */
+    static SourcePoint parseSourcePoint(byte @Nullable [] json) {
+        JsonNode record = json == null ? MAPPER.missingNode() : parseJson(json);
+        Long watermarkNanos = TimeValues.parseTimestamp(record.path("watermark").asText());
+        return new SourcePoint(
+                record.path("partition").asInt(-1),
+                record.path("offset").asLong(-1),
+                watermarkNanos == null ? Long.MIN_VALUE : watermarkNanos);
     }
 
     /** Returns a filter for canonical late and rejected records that applies {@code filter} to their partition and offset. */

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,7 +25,7 @@ final class TopicComparison {
     /** The unmatched records that each side may accumulate before the other side has to catch up. */
     private static final int MAX_UNMATCHED_COUNT = 2048;
 
-    private static final int FETCH_WAIT_MILLIS = 200;
+    static final int FETCH_WAIT_MILLIS = 200;
     private static final byte[] NO_VALUE = {};
 
     private final VerificationContext context;
@@ -88,7 +87,11 @@ final class TopicComparison {
         return Optional.ofNullable(matcher.getDifference()).map(difference -> "in " + location + ", " + difference);
     }
 
-    Optional<String> explainOmission() {
+    boolean hasUncommittedRecords() {
+        return matcher.hasUncommittedRecords();
+    }
+
+    Optional<String> explainRemovedRecords() {
         return shortened
                 ? Optional.of("The first records of %s were not compared, because they are no longer retained."
                         .formatted(topic))
@@ -108,10 +111,9 @@ final class TopicComparison {
         matcher.retainKeys(newKeyFilter);
     }
 
-    /** The row is absent if its key is in one of {@code omittingPartitions}. */
-    void expectRow(@Nullable String key, byte[] value, Set<Integer> omittingPartitions) {
+    void expectRow(@Nullable String key, byte[] value) {
         matcher.addExpected(
-                key, value, omittingPartitions.isEmpty() && context.options().complete(), omittingPartitions);
+                Abbreviations.abbreviateKey(key), value, context.options().complete());
     }
 
     void expectSideRecord(String canonicalText, boolean required) {
@@ -143,11 +145,6 @@ final class TopicComparison {
                 unreadPartitions = cursor.listUnfinishedPartitions(ranges);
                 return;
             }
-        }
-        // Only the committed records show the partition of a key.
-        if (context.options().complete()) {
-            matcher.requireUnomittedRecords(partitionsByKey);
-            awaitAllRecords();
         }
     }
 
@@ -190,7 +187,10 @@ final class TopicComparison {
             String key = normalizer == null ? decodeKey(records.getKey()) : normalizer.apply(copyValue(records));
             if (keyFilter.test(key)) {
                 selected.add(
-                        new KeyedRecord(key, normalizer == null ? copyValue(records) : NO_VALUE, records.getOffset()));
+                        normalizer == null
+                                ? new KeyedRecord(
+                                        Abbreviations.abbreviateKey(key), copyValue(records), records.getOffset())
+                                : new KeyedRecord(key, NO_VALUE, records.getOffset()));
             }
         }
         return selected;

@@ -20,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a set of streams that compares as many of its queries as fit in memory. */
@@ -41,6 +39,7 @@ final class VerificationPass {
     private final MergedScan scan;
     private final List<SideOutputComparison> sideOutputs;
     private final @Nullable TopicComparison errors;
+    private final @Nullable KeyShard keyShard;
     private final Map<Integer, Long> errorCountsById = new HashMap<>();
 
     /** {@code sideOutputs} are those that no earlier pass has compared. Without {@code candidates}, it compares only them. */
@@ -49,6 +48,34 @@ final class VerificationPass {
             List<StreamTable> tables,
             List<QueryVersions> candidates,
             List<SideOutputComparison> sideOutputs) {
+        this(
+                context,
+                tables,
+                candidates,
+                sideOutputs,
+                null,
+                candidates.isEmpty() ? null : createErrorComparison(context));
+    }
+
+    /** The passes of all shards of {@code query} share {@code errors}, and the last one completes that comparison. */
+    VerificationPass(
+            VerificationContext context,
+            List<StreamTable> tables,
+            QueryVersions query,
+            KeyShard keyShard,
+            @Nullable TopicComparison errors) {
+        this(context, tables, List.of(query), List.of(), keyShard, errors);
+    }
+
+    private VerificationPass(
+            VerificationContext context,
+            List<StreamTable> tables,
+            List<QueryVersions> candidates,
+            List<SideOutputComparison> sideOutputs,
+            @Nullable KeyShard keyShard,
+            @Nullable TopicComparison errors) {
+        this.keyShard = keyShard;
+        this.errors = errors;
         this.context = context;
         this.sideOutputs = sideOutputs;
         parallelism = context.options().parallelism();
@@ -61,8 +88,8 @@ final class VerificationPass {
                 .map(table -> SourceSnapshot.of(catalog, table.name(), context.getRanges(table.topic()), entries))
                 .toList();
         KeySampler sampler = context.options().samplesKeys() ? new KeySampler(context, sources, candidates) : null;
-        candidates.forEach(query ->
-                queries.add(new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query))));
+        candidates.forEach(query -> queries.add(
+                new QueryComparison(context, query, sampler == null ? null : sampler.drawSample(query), keyShard)));
         List<ReferenceQuery> referenceQueries = queries.stream()
                 .flatMap(QueryComparison::streamReferenceQueries)
                 .toList();
@@ -72,15 +99,22 @@ final class VerificationPass {
                 sources,
                 table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
                 parallelism);
-        errors = context.options().samplesKeys() || candidates.isEmpty()
-                ? null
-                : TopicComparison.ofSideOutput(
-                        context, context.namespace().getErrorPartition(), SideRecords::normalizeError);
         retainQueries(queries.size());
     }
 
-    /** Compares the first candidates, at least one, and stops early at a difference. The report names those compared. */
+    static @Nullable TopicComparison createErrorComparison(VerificationContext context) {
+        return context.options().samplesKeys()
+                ? null
+                : TopicComparison.ofSideOutput(
+                        context, context.namespace().getErrorPartition(), SideRecords::normalizeError);
+    }
+
+    /**
+     * Compares the first candidates, and stops early at a difference. The report names those compared. It names none if the
+     * first candidate must be divided into shards.
+     */
     VerificationReport compareOutput(BooleanSupplier isMemoryLow) {
+        sideOutputs.forEach(SideOutputComparison::compareEarlierRecords);
         try (scan) {
             Supplier<Boolean> outputMatches = () -> true;
             for (MergedScan.Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
@@ -89,18 +123,36 @@ final class VerificationPass {
                 if (!outputMatches.get()) {
                     break;
                 }
-                if (queries.size() > 1 && isMemoryLow.getAsBoolean()) {
+                if (!tryDropAbandonedQueries() && canPostponeQuery() && isMemoryLow.getAsBoolean()) {
                     retainQueries(queries.size() / 2);
                 }
+                if (queries.isEmpty() && sideOutputs.isEmpty()) {
+                    break;
+                }
                 MergedScan.Batch computed = batch;
-                outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), computed));
+                outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), computed, isMemoryLow));
             }
             if (outputMatches.get()) {
+                var _ = tryDropAbandonedQueries();
                 parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
                 checkRemainders();
             }
             return buildReport();
         }
+    }
+
+    private boolean canPostponeQuery() {
+        return queries.size() > 1 || (queries.size() == 1 && queries.getFirst().isDivisible());
+    }
+
+    private boolean tryDropAbandonedQueries() {
+        int completeCount =
+                (int) queries.stream().takeWhile(query -> !query.isAbandoned()).count();
+        if (completeCount == queries.size()) {
+            return false;
+        }
+        retainQueries(completeCount);
+        return true;
     }
 
     private void retainQueries(int queryCount) {
@@ -114,14 +166,19 @@ final class VerificationPass {
     }
 
     /** Returns true if no difference is known. */
-    private boolean compareBatch(Iterator<RowOutput> outputs, MergedScan.Batch batch) {
+    private boolean compareBatch(Iterator<RowOutput> outputs, MergedScan.Batch batch, BooleanSupplier isMemoryLow) {
         Map<Integer, RowOutput> outputsById = new HashMap<>();
         for (StandingQuery version : listVersions()) {
             RowOutput output = outputs.next();
             outputsById.put(version.id(), output);
             compareErrors(version, output.removedRows());
         }
-        parallelism.forEach(queries, query -> query.compareRows(id -> Objects.requireNonNull(outputsById.get(id))));
+        parallelism.forEach(
+                queries,
+                query -> query.compareRows(
+                        id -> Objects.requireNonNull(outputsById.get(id)),
+                        () -> (!query.equals(queries.getFirst()) || query.isDivisible())
+                                && isMemoryLow.getAsBoolean()));
         sideOutputs.forEach(comparison -> comparison.compareRecords(batch));
         return listDifferences().isEmpty();
     }
@@ -148,7 +205,9 @@ final class VerificationPass {
         parallelism.forEach(listTopics(), topic -> {
             List<OffsetRange> snapshot = context.getRanges(topic.getTopic());
             List<OffsetRange> latest = latestRanges.getOrDefault(topic.getTopic(), snapshot);
-            topic.checkRemainder(inputCurrent && latest.size() == snapshot.size() ? latest : snapshot);
+            if (!topic.equals(errors) || keyShard == null || keyShard.isLast()) {
+                topic.checkRemainder(inputCurrent && latest.size() == snapshot.size() ? latest : snapshot);
+            }
         });
     }
 
@@ -156,9 +215,25 @@ final class VerificationPass {
         SortedMap<String, Long> rowCounts = new TreeMap<>();
         queries.forEach(query ->
                 rowCounts.put(query.getQuery().getName(), query.getTopic().getMatchedCount()));
-        // The matches include those of deferred queries, and the expected records include those not yet committed.
-        long expectedErrorCount =
-                errorCountsById.values().stream().mapToLong(Long::longValue).sum();
+        List<String> omissions = new ArrayList<>();
+        List<String> comparisonErrors = new ArrayList<>();
+        for (QueryComparison query : queries) {
+            query.getTopic()
+                    .explainRemovedRecords()
+                    .ifPresent((query.mayFollowRemovedRecords(context) ? omissions : comparisonErrors)::add);
+        }
+        for (SideOutputComparison comparison : sideOutputs) {
+            for (TopicComparison topic : List.of(comparison.getLate(), comparison.getRejected())) {
+                topic.explainRemovedRecords()
+                        .ifPresent((comparison.mayHaveLostUnneededRecords(topic) ? omissions : comparisonErrors)::add);
+            }
+            comparison.explainOmission().ifPresent(omissions::add);
+        }
+        if (errors != null) {
+            // Its removed records may be those of any earlier query of the cluster.
+            errors.explainRemovedRecords().ifPresent(omissions::add);
+        }
+        listTopics().forEach(topic -> topic.explainUnreadRecords().ifPresent(comparisonErrors::add));
         return new VerificationReport(
                 rowCounts,
                 queries.stream()
@@ -172,17 +247,22 @@ final class VerificationPass {
                         .filter(comparison -> !comparison.isRepeated())
                         .mapToLong(comparison -> comparison.getRejected().getMatchedCount())
                         .sum(),
-                errors == null ? 0 : Math.min(errors.getMatchedCount(), expectedErrorCount),
+                countErrors(),
                 context.options().sample(),
                 listDifferences(),
-                Stream.concat(
-                                listTopics().stream().map(TopicComparison::explainOmission),
-                                sideOutputs.stream().map(SideOutputComparison::explainOmission))
-                        .flatMap(Optional::stream)
-                        .toList(),
-                listTopics().stream()
-                        .flatMap(topic -> topic.explainUnreadRecords().stream())
-                        .toList());
+                omissions,
+                comparisonErrors);
+    }
+
+    private long countErrors() {
+        long matchedCount = errors == null ? 0 : errors.getMatchedCount();
+        if (keyShard != null) {
+            return keyShard.isLast() ? matchedCount : 0;
+        }
+        // The matches include those of deferred queries, and the expected records include those not yet committed.
+        return Math.min(
+                matchedCount,
+                errorCountsById.values().stream().mapToLong(Long::longValue).sum());
     }
 
     private List<StandingQuery> listVersions() {

@@ -68,7 +68,7 @@ public record VerificationReport(
 
     VerificationReport mergeWith(VerificationReport other) {
         SortedMap<String, Long> allRowCounts = new TreeMap<>(rowCounts);
-        allRowCounts.putAll(other.rowCounts);
+        other.rowCounts.forEach((query, rowCount) -> allRowCounts.merge(query, rowCount, Long::sum));
         return new VerificationReport(
                 allRowCounts,
                 keyCount + other.keyCount,

@@ -7,6 +7,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.OffsetRange;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -50,6 +52,9 @@ class OutputVerifierTest {
             REJECTED_RECORD,
             "bullpen.errors",
             ERROR_RECORD);
+
+    /** The result partition to which the engine writes the key {@code A}. */
+    private static final int KEY_PARTITION = 0;
 
     private final StoredInput input = new StoredInput();
 
@@ -193,14 +198,76 @@ class OutputVerifierTest {
         assertFailure(VerificationOptions.IN_MEMORY, topic, "retention has removed");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bullpen.late.trades", "bullpen.results.prices"})
+    void failsIfRetentionHasRemovedADuplicateOfAComparedQuery(String topic) {
+        input.appendRecord(topic, 0, "A", SIDE_RECORDS.getOrDefault(topic, formatRow("9")));
+        commitOutput("9 10 11 12");
+        input.expireRecords(topic, 1);
+
+        assertFailure(VerificationOptions.IN_MEMORY, topic, "no longer retained");
+    }
+
     @Test
     void acceptsAResultTopicThatWasEmptiedBeforeItsQueryBegan() {
-        commitOutput("1 2 9 10 11 12");
-        input.expireRecords("bullpen.results.prices", 2);
+        commitOutput("9 10 11 12");
+        input.addQuery("adopting", PRICES, Long.MIN_VALUE, QueryEntry.NO_END, "chosen");
+        for (String price : List.of("1", "2", "9", "10", "11", "12")) {
+            input.appendRecord("chosen", 0, "A", formatRow(price));
+        }
+        input.expireRecords("chosen", 2);
 
         VerificationReport report = verifyOutput(VerificationOptions.IN_MEMORY);
         assertThat(report.isSuccess()).as(report.formatText()).isTrue();
-        assertThat(report.omissions()).singleElement().asString().contains("bullpen.results.prices");
+        assertThat(report.omissions()).singleElement().asString().contains("chosen");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 99", "1, 10"})
+    void comparesSideRecordsOfRetainedInputBelowAllQueries(int offset, int price) {
+        commitOutput("9 10 11 12");
+        input.getCatalog().queries().keySet().forEach(id -> input.applyChange(new CatalogChange.RemoveQuery(id)));
+        addQueryAfterRetention();
+        long lateCount = verifyOutput(VerificationOptions.IN_MEMORY).lateCount();
+
+        // Offset 2 is late and already committed, and offset 1 is accepted.
+        String trade = StoredInput.formatTrade("A", price, offset == 2 ? 290 : 300);
+        input.appendRecord("bullpen.late.trades", 0, null, """
+                {"partition":0,"offset":%d,"reason":"late","watermark":"1970-01-01T00:00:00.300Z","key":null,"value":"%s"}
+                """.formatted(
+                        offset, Base64.getEncoder().encodeToString(StoredInput.encodeText(trade))));
+
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is a duplicate");
+        assertThat(lateCount).isEqualTo(1);
+    }
+
+    @Test
+    void requiresSideRecordsAboveARetainedMarkOfAnUnselectedQuery() {
+        addQueryAfterRetention();
+        input.applyChange(new CatalogChange.AddMark(
+                "trades",
+                new ReplayMark(0, 0, List.of(new SourcePoint(0, 1, 300_000_000), new SourcePoint(1, 1, -100_000_000))),
+                List.of(1L, 1L)));
+        commitSideRecord("bullpen.rejected.trades");
+        VerificationOptions options = VerificationOptions.IN_MEMORY.withQueries(List.of("newer"));
+        assertFailure(options, "bullpen.late.trades", "is missing");
+
+        commitSideRecord("bullpen.late.trades");
+        assertThat(verifyOutput(options).isSuccess()).isTrue();
+    }
+
+    /** The key has one partition. Only that partition's position decides whether its rows were in the deleted topic. */
+    @Test
+    void requiresTheRowsOfAKeyWithoutCommittedRowsAfterADeletion() {
+        SIDE_RECORDS.keySet().forEach(this::commitSideRecord);
+        input.addQuery("other", PRICES);
+        commitRows("other", "9 10 11 12");
+
+        recordDeletion(1 - KEY_PARTITION);
+        assertFailure(VerificationOptions.IN_MEMORY, "bullpen.results.prices", "is missing");
+
+        recordDeletion(KEY_PARTITION);
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY).isSuccess()).isTrue();
     }
 
     @Test
@@ -253,20 +320,7 @@ class OutputVerifierTest {
 
     @Test
     void requiresTheRowsThatOnlyAnotherPartitionHadBeforeADeletion() {
-        // Partition 1 of the deleted topic had all rows, and partition 0 had none.
-        List<Position> positions = List.of(Position.atTime(0), Position.atTime(0), Position.atTime(900_000_000));
-        input.applyChange(new QueryFailure(
-                "bullpen.results.prices",
-                "its topic was deleted",
-                0,
-                0,
-                /* topicDeleted= */ true,
-                positions,
-                QueryEntry.NO_END,
-                new TreeMap<>(),
-                /* reported= */ false,
-                /* followsDrop= */ false,
-                List.of()));
+        recordDeletion(1 - KEY_PARTITION);
         commitOutput("9 10 11");
         assertFailure(VerificationOptions.IN_MEMORY, "is missing", formatRow("12"));
 
@@ -362,6 +416,35 @@ class OutputVerifierTest {
 
         commitRows("last", "12");
         assertThat(verifier.runVerification().formatText()).contains("bullpen.results.last", "is a duplicate");
+    }
+
+    /** The row with the price 10 fails before the frame, in its key, or after it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ; symbol; WHERE 0 / (price - 10) = 0
+            ; CASE WHEN 0 / (price - 10) = 0 THEN symbol END;
+            + CAST(0 / (price - 10) AS INT); symbol;
+            """)
+    void requiresEachErrorOnceIfKeysAreComparedInShards(String term, String key, String condition) {
+        input.applyChange(new CatalogChange.RemoveQuery(2));
+        input.addQuery(
+                "failing",
+                "SELECT MAX(price) OVER (PARTITION BY %s ORDER BY ts ROWS 0 PRECEDING) %s AS p FROM trades %s"
+                        .formatted(key, Objects.toString(term, ""), Objects.toString(condition, "")));
+        String errorRecord = ERROR_RECORD.replace(
+                "\"query_id\":2", "\"query_id\":" + input.getCatalog().queries().lastKey());
+        commitOutput("9 10 11 12");
+        commitRows("failing", "9 11 12");
+        OutputVerifier verifier = new OutputVerifier(
+                input.getStore(), input::getCatalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY, () -> true);
+        assertThat(verifier.runVerification().formatText()).contains("bullpen.errors", "is missing");
+
+        input.appendRecord("bullpen.errors", 0, null, errorRecord);
+        assertThat(verifier.runVerification().formatText())
+                .contains("7 rows", "1 error", "The committed output equals");
+
+        input.appendRecord("bullpen.errors", 0, null, errorRecord);
+        assertThat(verifier.runVerification().formatText()).contains("bullpen.errors", "is a duplicate");
     }
 
     @ParameterizedTest
@@ -468,6 +551,24 @@ class OutputVerifierTest {
         input.appendTrade(1, "A", 1, 100_000);
         commitRows("newer", "14 15");
         input.expireRecords("trades", 1);
+    }
+
+    /** In the deleted topic of {@code prices}, {@code completePartition} had all rows, and the other one had none. */
+    private void recordDeletion(int completePartition) {
+        input.applyChange(new QueryFailure(
+                "bullpen.results.prices",
+                "its topic was deleted",
+                0,
+                0,
+                /* topicDeleted= */ true,
+                IntStream.range(-1, 2)
+                        .mapToObj(output -> Position.atTime(output == completePartition ? 900_000_000 : 0))
+                        .toList(),
+                QueryEntry.NO_END,
+                new TreeMap<>(),
+                /* reported= */ false,
+                /* followsDrop= */ false,
+                List.of()));
     }
 
     private void commitOutput(String prices) {

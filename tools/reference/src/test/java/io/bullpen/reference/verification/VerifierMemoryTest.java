@@ -23,18 +23,32 @@ class VerifierMemoryTest {
 
     @Test
     void verifiesMoreRowsWithinTheLatenessThanFitInTheHeap() throws IOException {
+        assertThat(runInSmallHeap("burst")).contains("differences: []");
+    }
+
+    @Test
+    void verifiesAQueryWithMoreKeysThanFitInTheHeap() throws IOException {
+        assertThat(runInSmallHeap("keys")).contains("100,000 rows", "The committed output equals");
+    }
+
+    @Test
+    void verifiesQueriesWhoseRowsOfOneBatchExceedTheHeap() throws IOException {
+        assertThat(runInSmallHeap("rows")).contains("480 rows", "The committed output equals");
+    }
+
+    private static String runInSmallHeap(String workload) throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx64m",
                         "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        VerifierMemoryTest.class.getName())
+                        VerifierMemoryTest.class.getName(),
+                        workload)
                 .redirectErrorStream(true)
                 .start();
         try {
-            assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                    .contains("differences: []");
+            return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         } finally {
             process.destroyForcibly();
         }
@@ -42,10 +56,75 @@ class VerifierMemoryTest {
 
     public static void main(String[] arguments) {
         StoredInput input = new StoredInput();
-        input.addQuery("prices", "SELECT price FROM trades");
-        VerificationReport report = OutputVerifier.verifyRecords(
-                new BurstStore(), input.getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
-        System.out.println("differences: " + report.differences());
+        RecordStore store = switch (arguments[0]) {
+            case "keys" -> {
+                input.addQuery(
+                        "frames",
+                        "SELECT MAX(symbol) OVER (PARTITION BY symbol ORDER BY ts ROWS 9 PRECEDING) AS s FROM trades");
+                input.addQuery("windows", """
+                        SELECT symbol AS s FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' HOUR)
+                        GROUP BY symbol, window_start, window_end HAVING COUNT(*) = 1""");
+                yield new SymbolStore(50_000, 1500, true);
+            }
+            case "rows" -> {
+                for (int index = 0; index < 60; index++) {
+                    input.addQuery("copy_" + index, "SELECT symbol AS s FROM trades");
+                }
+                yield new SymbolStore(8, 300_000, false);
+            }
+            default -> {
+                input.addQuery("prices", "SELECT price FROM trades");
+                yield new BurstStore();
+            }
+        };
+        VerificationReport report = new OutputVerifier(
+                        store,
+                        input::getCatalog,
+                        Namespace.DEFAULT,
+                        VerificationOptions.IN_MEMORY,
+                        ReferenceMemory::isMemoryLow)
+                .runVerification();
+        System.out.println("differences: " + report.differences() + "\n" + report.formatText());
+    }
+
+    /** Generates one trade and one result for each of {@code symbolCount} symbols, and then trades that make them final. */
+    private record SymbolStore(int symbolCount, int symbolLength, boolean keyed) implements RecordStore {
+        @Override
+        public List<OffsetRange> listOffsets(String topic) {
+            return topic.equals("trades")
+                    ? List.of(new OffsetRange(0, symbolCount + 1L), new OffsetRange(0, 1))
+                    : List.of(new OffsetRange(0, topic.contains("results") ? symbolCount : 0));
+        }
+
+        @Override
+        public List<Page> fetchPages(List<PartitionFetch> requests, int maxWaitMillis) {
+            return requests.stream().map(this::fetchPage).toList();
+        }
+
+        private Page fetchPage(PartitionFetch request) {
+            String topic = request.partition().topic();
+            long endOffset = listOffsets(topic).get(request.partition().index()).end();
+            long nextOffset = Math.min(endOffset, request.offset() + Math.ceilDiv(request.maxBytes(), symbolLength));
+            return new Page(
+                    LongStream.range(request.offset(), nextOffset)
+                            .mapToObj(
+                                    offset -> createRecord(topic, offset, offset == endOffset - 1 ? 4_000_000 : offset))
+                            .toList(),
+                    nextOffset);
+        }
+
+        private CommittedRecord createRecord(String topic, long offset, long timeMillis) {
+            String symbol = "x".repeat(symbolLength) + offset;
+            String value = topic.equals("trades")
+                    ? StoredInput.formatTrade(symbol, 1, timeMillis)
+                    : "{\"s\":\"" + symbol + "\"}";
+            return new CommittedRecord(
+                    offset,
+                    StoredInput.APPEND_MILLIS,
+                    keyed ? StoredInput.encodeText(symbol) : null,
+                    StoredInput.encodeText(value),
+                    Map.of());
+        }
     }
 
     /** Generates trades that all have one event time, so none is final. */
