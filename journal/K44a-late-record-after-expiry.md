@@ -13,5 +13,5 @@ in the late topic, which was not late by that query's start point.
 
 **Cost.** Such a `CREATE QUERY` scans the expired part of one archive for each partition.
 
-**Leads, not reproduced.** The watermark can still be too low if retention passes a checkpoint before anything is archived, in a time range, and for a `'latest'` query that needs a new dataflow.
+[K44b](K44b-late-record-after-expiry-elsewhere.md) has the same mistake in other places.
 The bug was not run on real processes.

@@ -228,7 +228,7 @@ final class SelectCommands {
         return orderStreamRows(
                 query,
                 () -> new QueryPreview(
-                        log, control, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
+                        log, control, namespace, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
     }
 
     /** The operators may use all of their memory, so the rows of a sort come on top of it. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -128,7 +129,8 @@ class CompleteAnswersTest extends SessionFixture {
         appendTrades(0, 6000);
         var query = QueryTranslator.translateSelect(
                 new SqlText(COUNTS, 0), CommittedRows.listRelations(control.catalog), Map.of(), Instant.EPOCH);
-        assertThatThrownBy(() -> new QueryPreview(log, control, query.plan(), 125, toNanos(0), notices::add))
+        assertThatThrownBy(() ->
+                        new QueryPreview(log, control, Namespace.DEFAULT, query.plan(), 125, toNanos(0), notices::add))
                 .hasMessageContaining("more than 2000 records");
     }
 

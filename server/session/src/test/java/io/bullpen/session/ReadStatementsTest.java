@@ -208,7 +208,8 @@ class ReadStatementsTest extends SessionFixture {
             control.applyChanges(List.of(new CatalogChange.AddMark(
                     "trades", new ReplayMark(0, toNanos(-1500), List.of(point)), List.of(0L, 0L))));
         }
-        try (var preview = new QueryPreview(log, control, query.plan(), 2_000, toNanos(0), notices::add)) {
+        try (var preview =
+                new QueryPreview(log, control, Namespace.DEFAULT, query.plan(), 2_000, toNanos(0), notices::add)) {
             assertThat(preview.readBatch()).containsExactly(List.of(toNanos(-500), 500L));
         }
         assertThat(notices.getLast()).contains("omits windows that begin earlier");

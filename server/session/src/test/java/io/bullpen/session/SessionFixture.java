@@ -16,20 +16,18 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.SideRecord;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
+import io.bullpen.simulation.SynchronousLog;
 import io.bullpen.sql.ValueText;
-import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,7 +43,8 @@ abstract class SessionFixture {
 
     final Simulator simulator = new Simulator(1);
     final SimulatedLog topics = new SimulatedLog(simulator);
-    final LogService log = makeSynchronous(LogService.class, topics.connect(new SimulatedProcess(simulator)));
+    final LogService log = new SynchronousLog(simulator, this::recordLogCall)
+            .wrapService(topics.connect(new SimulatedProcess(simulator)));
     final FakeClusterControl control = new FakeClusterControl();
     final List<String> notices = new ArrayList<>();
     final List<String> logCalls = new CopyOnWriteArrayList<>();
@@ -156,19 +155,8 @@ abstract class SessionFixture {
         return CatalogLookup.getDataflow(control.catalog, getQuery(queryName));
     }
 
-    /** Runs the simulator inside each call, because the session blocks the test's thread. Samplers call from other threads. */
-    private <T> T makeSynchronous(Class<T> type, T target) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    logCalls.add(method.getName());
-                    logCallListener.run();
-                    synchronized (simulator) {
-                        Object result = method.invoke(target, arguments);
-                        if (result instanceof CompletableFuture<?> future) {
-                            simulator.runUntil(future::isDone, 60_000);
-                        }
-                        return result instanceof LogReader reader ? makeSynchronous(LogReader.class, reader) : result;
-                    }
-                }));
+    private void recordLogCall(String methodName) {
+        logCalls.add(methodName);
+        logCallListener.run();
     }
 }

@@ -121,10 +121,12 @@ final class QueryPlacement {
                 stream.table(),
                 offsets,
                 context.control().raiseToWorkerClock(context.getNowNanos()));
-        return start.scanLatestNanos().thenApply(latestNanos -> {
-            tail.adoptScan(start);
-            return new ScannedStream(start, latestNanos);
-        });
+        return start.scanLatestNanos(
+                        createArchivedPrefix(stream), context.control().getStatus())
+                .thenApply(latestNanos -> {
+                    tail.adoptScan(start);
+                    return new ScannedStream(start, latestNanos);
+                });
     }
 
     private static long findLatestNanos(List<ScannedStream> scans) {
@@ -225,25 +227,32 @@ final class QueryPlacement {
                         if (!start.equals(StartPoints.selectPoints(marks, offsets, startNanos))) {
                             reportRemovedBounds(input.table(), startNanos);
                         }
-                        pointCheck.accept(start);
-                        long nowNanos = context.control().raiseToWorkerClock(context.getNowNanos());
-                        return new ArchivedPrefix(
-                                        context.log(),
-                                        context.executor(),
-                                        context.namespace(),
-                                        context.catalog(),
-                                        stream,
-                                        nowNanos)
-                                .raiseWatermarks(
-                                        start.points(),
-                                        offsets,
-                                        context.control().getStatus())
-                                .thenCompose(points -> new CompactedPrefix(
-                                                context.log(), context.executor(), context.catalog(), stream, nowNanos)
-                                        .skipPrefix(points, offsets, startNanos));
+                        ArchivedPrefix prefix = createArchivedPrefix(stream);
+                        return prefix.raiseWatermarks(
+                                        start, offsets, context.control().getStatus())
+                                .thenCompose(raised -> {
+                                    pointCheck.accept(raised);
+                                    return new CompactedPrefix(
+                                                    context.log(),
+                                                    context.executor(),
+                                                    context.catalog(),
+                                                    stream,
+                                                    prefix.nowNanos())
+                                            .skipPrefix(raised.points(), offsets, startNanos);
+                                });
                     });
                 })
                 .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, List.of()));
+    }
+
+    private ArchivedPrefix createArchivedPrefix(StreamEntry stream) {
+        return new ArchivedPrefix(
+                context.log(),
+                context.executor(),
+                context.namespace(),
+                context.catalog(),
+                stream,
+                context.control().raiseToWorkerClock(context.getNowNanos()));
     }
 
     /** Fails unless {@code startNanos} is {@code 'earliest'}, which asks for whatever can be read. */

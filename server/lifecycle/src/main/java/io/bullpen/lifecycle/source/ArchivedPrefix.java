@@ -8,7 +8,9 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
@@ -18,21 +20,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Gives a start point at the first retained offset the watermark of the expired records before it. No mark follows them while
- * they wait in the archive of a dataflow, and with a lower watermark the new query would accept records that are late.
+ * Finds the watermark of the expired records before the first retained offset. No mark follows them while they wait in a
+ * dataflow, and with a lower watermark a new reader would accept records that are late.
  */
 public record ArchivedPrefix(
         LogService log, Executor executor, Namespace namespace, Catalog catalog, StreamEntry stream, long nowNanos) {
+    private static final int MAX_COMPARED_RECORDS = 1 << 18;
+
     private record ReplayStart(DataflowEntry dataflow, SourcePoint point) {}
 
-    /** Returns {@code points} with those watermarks. {@code status} has the checkpoints from which the archives begin. */
-    public CompletableFuture<List<SourcePoint>> raiseWatermarks(
-            List<SourcePoint> points, List<OffsetRange> retained, ClusterStatus status) {
+    /**
+     * Returns {@code start} with those watermarks. {@code status} has the checkpoints from which the archives begin. If an archive
+     * lacks the expired records, the result skips the retained ones whose outcome may depend on them.
+     */
+    public CompletableFuture<StartPoints> raiseWatermarks(
+            StartPoints start, List<OffsetRange> retained, ClusterStatus status) {
         List<SourcePoint> raised = new ArrayList<>();
         CompletableFuture<Void> scans = CompletableFuture.allOf();
-        for (SourcePoint point : points) {
+        for (SourcePoint point : start.points()) {
             scans = scans.thenCompose(_ ->
                             point.offset() == retained.get(point.partition()).start()
                                             && point.partition() < stream.partitionCount()
@@ -40,7 +48,12 @@ public record ArchivedPrefix(
                                     : CompletableFuture.completedFuture(point))
                     .thenAccept(raised::add);
         }
-        return scans.thenApply(_ -> raised);
+        return scans.thenApply(_ -> new StartPoints(
+                raised, start.complete(), start.skippedCount() + sumOffsets(raised) - sumOffsets(start.points())));
+    }
+
+    private static long sumOffsets(List<SourcePoint> points) {
+        return points.stream().mapToLong(SourcePoint::offset).sum();
     }
 
     private CompletableFuture<SourcePoint> raiseWatermark(SourcePoint point, ClusterStatus status) {
@@ -54,19 +67,12 @@ public record ArchivedPrefix(
                 .filter(start -> start.point().offset() <= point.offset())
                 .max(Comparator.comparingLong(start -> start.point().offset()))
                 .filter(start -> start.point().offset() < point.offset())
-                .map(start -> scanArchive(start, point))
+                .map(start -> scanArchive(start, point, status))
                 .orElseGet(() -> CompletableFuture.completedFuture(point));
     }
 
-    /** If the archive lacks records, the watermark of the scanned ones is the highest that is known. */
-    private CompletableFuture<SourcePoint> scanArchive(ReplayStart start, SourcePoint end) {
-        int partition = end.partition();
-        var watermark =
-                new PartitionWatermark(stream.table(), partition, start.point().watermarkNanos());
-        watermark.setCatalog(catalog);
-        watermark.setClock(nowNanos);
-        List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(partition, new OffsetRange(0, 0)));
-        ranges.add(new OffsetRange(start.point().offset(), end.offset()));
+    private CompletableFuture<SourcePoint> scanArchive(ReplayStart start, SourcePoint end, ClusterStatus status) {
+        PartitionWatermark watermark = createWatermark(start.point());
         var reader = new FallbackReader(
                 log,
                 new ArchiveTopic(namespace.getArchiveTopic(start.dataflow().getArchiveId())),
@@ -76,13 +82,66 @@ public record ArchivedPrefix(
                         reader,
                         executor,
                         stream,
-                        ranges,
+                        listRanges(start.point(), end.offset()),
                         TopicScanner.createColumns(stream),
                         (_, record, kind, classifier) -> watermark.applyRecord(kind, record, classifier))
                 .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
                         ? CompletableFuture.completedFuture(List.of())
                         : CompletableFuture.failedFuture(failure))
-                .thenApply(_ -> new SourcePoint(
-                        partition, end.offset(), Math.max(end.watermarkNanos(), watermark.getNanos()), end.counts()));
+                .thenCompose(reachedOffsets -> {
+                    var raised = new SourcePoint(
+                            end.partition(),
+                            end.offset(),
+                            Math.max(end.watermarkNanos(), watermark.getNanos()),
+                            end.counts());
+                    return reachedOffsets.isEmpty()
+                            ? compareWithReader(start, raised, status)
+                            : CompletableFuture.completedFuture(raised);
+                });
+    }
+
+    /** Returns the position of the dataflow's reader if a scan from {@code first} gives a lower watermark or fewer late records. */
+    private CompletableFuture<SourcePoint> compareWithReader(
+            ReplayStart start, SourcePoint first, ClusterStatus status) {
+        TaskStatus.PartitionStatus reader = status
+                .listPartitions(start.dataflow(), stream.table().name())
+                .stream()
+                .filter(candidate -> candidate.partition() == first.partition()
+                        && candidate.nextOffset() >= first.offset()
+                        && candidate.nextOffset() - first.offset() <= MAX_COMPARED_RECORDS)
+                .findFirst()
+                .orElse(null);
+        if (reader == null) {
+            return CompletableFuture.completedFuture(first);
+        }
+        PartitionWatermark watermark = createWatermark(first);
+        var lateCount = new AtomicLong(start.point().counts().late());
+        TopicScanner.Visitor visitor = (_, record, kind, classifier) -> {
+            if (watermark.applyRecord(kind, record, classifier) == RecordClassifier.Kind.LATE) {
+                lateCount.incrementAndGet();
+            }
+        };
+        return TopicScanner.scanRanges(log, executor, stream, listRanges(first, reader.nextOffset()), visitor)
+                .thenApply(_ -> {
+                    watermark.applyAdvances(reader.nextOffset());
+                    return watermark.getNanos() < reader.watermarkNanos()
+                                    || lateCount.get()
+                                            < reader.outcomes().total().late()
+                            ? new SourcePoint(first.partition(), reader.nextOffset(), reader.watermarkNanos())
+                            : first;
+                });
+    }
+
+    private PartitionWatermark createWatermark(SourcePoint point) {
+        var watermark = new PartitionWatermark(stream.table(), point.partition(), point.watermarkNanos());
+        watermark.setCatalog(catalog);
+        watermark.setClock(nowNanos);
+        return watermark;
+    }
+
+    private static List<OffsetRange> listRanges(SourcePoint start, long endOffset) {
+        List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(start.partition(), new OffsetRange(0, 0)));
+        ranges.add(new OffsetRange(start.offset(), endOffset));
+        return ranges;
     }
 }

@@ -5,6 +5,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds where a new dataflow with {@code 'start' = 'latest'} begins. A bounded scan of the newest records gives the start
@@ -29,6 +31,9 @@ public final class LatestStart {
     private final List<OffsetRange> offsets;
     private final TailScan tail;
     private final TailScan earlier;
+
+    /** The points after the expired records that still wait in a dataflow. */
+    private List<SourcePoint> expiredEnds = List.of();
 
     /** {@code retained} are the offsets of the table's topic, which were listed before {@code nowNanos}. */
     public LatestStart(
@@ -65,13 +70,53 @@ public final class LatestStart {
         return tail;
     }
 
-    /** Returns {@link TailScan#computeLatestNanos}. */
-    public CompletableFuture<Long> scanLatestNanos() {
-        return tail.scanWatermarks(catalog, nowNanos, offsets).thenApply(_ -> tail.computeLatestNanos());
+    /** Returns {@link TailScan#computeLatestNanos}, or a later time that is also above the records in {@code prefix}. */
+    public CompletableFuture<Long> scanLatestNanos(ArchivedPrefix prefix, ClusterStatus status) {
+        StartPoints first = StartPoints.selectPoints(List.of(), offsets, Long.MIN_VALUE);
+        return tail.scanWatermarks(catalog, nowNanos, offsets)
+                .thenCompose(_ -> prefix.raiseWatermarks(
+                        new StartPoints(
+                                first.points().stream()
+                                        .filter(point -> tail.getPartition(point.partition())
+                                                .hasScannedFrom(point.offset()))
+                                        .toList(),
+                                first.complete(),
+                                0),
+                        offsets,
+                        status))
+                .thenApply(raised -> {
+                    expiredEnds = raised.points().stream()
+                            .filter(point -> point.watermarkNanos() != Long.MIN_VALUE)
+                            .toList();
+                    return expiredEnds.stream()
+                            .mapToLong(point -> Math.min(nowNanos, point.watermarkNanos() + table.latenessNanos()) + 1)
+                            .reduce(tail.computeLatestNanos(), Math::max);
+                });
     }
 
     /** Returns points before every row at or after {@code startNanos}, which is at least {@link #scanLatestNanos}. */
     public CompletableFuture<List<SourcePoint>> findStartPoints(long startNanos, List<ReplayMark> marks) {
+        return findScannedPoints(startNanos, marks)
+                .thenApply(points -> points.stream()
+                        .map(point -> raiseWatermark(point, marks))
+                        .toList());
+    }
+
+    /** The scans lack the expired records, whose watermark holds for every later offset. */
+    private SourcePoint raiseWatermark(SourcePoint point, List<ReplayMark> marks) {
+        if (offsets.get(point.partition()).start() == 0) {
+            return point;
+        }
+        long watermarkNanos = Stream.concat(
+                        expiredEnds.stream(),
+                        marks.stream().flatMap(mark -> mark.findPoint(point.partition()).stream()))
+                .filter(known -> known.partition() == point.partition() && known.offset() <= point.offset())
+                .mapToLong(SourcePoint::watermarkNanos)
+                .reduce(point.watermarkNanos(), Math::max);
+        return new SourcePoint(point.partition(), point.offset(), watermarkNanos, point.counts());
+    }
+
+    private CompletableFuture<List<SourcePoint>> findScannedPoints(long startNanos, List<ReplayMark> marks) {
         if (!mapPartitions(index -> tail.getPartition(index).hasScannedFrom(0)).contains(false)) {
             return CompletableFuture.completedFuture(
                     mapPartitions(index -> tail.getPartition(index).findStartPoint(startNanos)));

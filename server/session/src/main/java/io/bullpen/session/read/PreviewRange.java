@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
@@ -68,7 +69,7 @@ final class PreviewRange {
     }
 
     /** Moves {@code ranges} to offsets with known watermarks, and returns the time from which they have every row. */
-    static long seekStart(List<PreviewRange> ranges, ClusterControl control, long maxRecordCount)
+    static long seekStart(List<PreviewRange> ranges, ClusterControl control, Namespace namespace, long maxRecordCount)
             throws InterruptedException {
         long probedStartNanos =
                 ranges.stream().mapToLong(PreviewRange::computeStartNanos).max().orElseThrow();
@@ -80,7 +81,7 @@ final class PreviewRange {
             for (int attempt = 0; attempt < MAX_SEEK_ATTEMPTS; attempt++) {
                 long completeNanos = startNanos;
                 for (PreviewRange range : ranges) {
-                    completeNanos = Math.max(completeNanos, range.seekTime(startNanos, control));
+                    completeNanos = Math.max(completeNanos, range.seekTime(startNanos, control, namespace));
                 }
                 if (ranges.stream().mapToLong(PreviewRange::countRecords).sum() <= recordLimit) {
                     for (PreviewRange range : ranges) {
@@ -98,9 +99,9 @@ final class PreviewRange {
     }
 
     /** Returns {@code startNanos}, or a later time if retention has removed the watermark of some rows after it. */
-    private long seekTime(long startNanos, ClusterControl control) throws InterruptedException {
-        StartPoints start =
-                new RangeSeek(input, startNanos, control.getRecentOffsets()).findRetainedPoints(control.getStatus());
+    private long seekTime(long startNanos, ClusterControl control, Namespace namespace) throws InterruptedException {
+        StartPoints start = new RangeSeek(input, startNanos, control.getRecentOffsets())
+                .findRetainedPoints(control.getStatus(), namespace);
         startPoints = start.points();
         long completeNanos = startNanos;
         for (SourcePoint point : startPoints) {

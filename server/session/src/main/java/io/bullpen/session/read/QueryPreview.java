@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -40,6 +41,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
     public QueryPreview(
             LogService log,
             ClusterControl control,
+            Namespace namespace,
             LogicalPlan plan,
             long maxRecordCount,
             long nowNanos,
@@ -53,7 +55,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         // Twice the window size contains a whole window, however the windows are aligned.
         List<PreviewRange> ranges = PreviewRange.findRanges(
                 inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
-        long startNanos = PreviewRange.seekStart(ranges, control, maxRecordCount);
+        long startNanos = PreviewRange.seekStart(ranges, control, namespace, maxRecordCount);
         notices.accept(describeRanges(plan, ranges, startNanos));
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
         var filtered = new LogicalPlan((ProjectNode) KeyPushdown.pushFilters(plan.root()), plan.columns());

@@ -2,6 +2,7 @@ package io.bullpen.session.read;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
@@ -11,6 +12,7 @@ import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.source.ArchivedPrefix;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
@@ -68,10 +70,13 @@ final class RangeSeek {
     }
 
     /** Returns points that yield the rows of a new standing query with this start, which needs no removed record. */
-    StartPoints findRetainedPoints(ClusterStatus status) throws InterruptedException {
+    StartPoints findRetainedPoints(ClusterStatus status, Namespace namespace) throws InterruptedException {
         List<ReplayMark> marks = listMarks(status);
         StartPoints start = StartPoints.selectPoints(marks, retained, startNanos);
-        return new StartPoints(selectLastPoints(start.points(), marks), start.complete(), start.skippedCount());
+        var last = new StartPoints(selectLastPoints(start.points(), marks), start.complete(), start.skippedCount());
+        var prefix = new ArchivedPrefix(
+                input.topic().log(), Thread::startVirtualThread, namespace, input.catalog(), stream, input.nowNanos());
+        return Topic.awaitResponse(prefix.raiseWatermarks(last, input.topic().offsets(), status));
     }
 
     private List<SourcePoint> selectLastPoints(List<SourcePoint> knownPoints, List<ReplayMark> marks)
