@@ -80,6 +80,15 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F64 | After a JSON column changes its type, the query cannot be read in SQL | fixed | `ChangedResultsTest.convertsEarlierJsonValuesOfAnotherType` | [F64-replaced-type-blocks-reading](F64-replaced-type-blocks-reading.md) |
 | F65 | Describe answers NoData, and rows follow | fixed | `PreparedStatementTest.describesAStatementWhoseParameterNeedsACertainForm`, `reportsTheErrorOfAQueryThatCannotBeDescribed` | [F65-describe-reports-no-columns](F65-describe-reports-no-columns.md) |
 | F66 | A FETCH with a protocol row limit closes its cursor | fixed | `PreparedStatementTest.continuesACursorAfterAFetchWithARowLimit` | [F66-fetchrow-closes-cursor](F66-fetchrow-closes-cursor.md) |
+| C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
+| C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
+| C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
+| C4 | A result omits its first rows, and charts omit rows silently | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C4-result-omits-first-rows](C4-result-omits-first-rows.md) |
+| C5 | Tooltips round values and read names as markup | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C5-tooltip-rounds-values](C5-tooltip-rounds-values.md) |
+| C6 | Charts use the wrong column and merge keys | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C6-chart-uses-wrong-columns](C6-chart-uses-wrong-columns.md) |
+| C7 | A subscription looks current while the coordinator is paused | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C7-subscription-looks-current](C7-subscription-looks-current.md) |
+| C8 | The filter and order of late records are wrong | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C8-late-record-filter](C8-late-record-filter.md) |
+| C9 | Small errors of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C9-small-console-errors](C9-small-console-errors.md) |
 | N1 | A replacement that changes the gap of SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeTheGapOfSessions` | [N1-session-gap-replacement-loses-rows](N1-session-gap-replacement-loses-rows.md) |
 | N2 | Changing the size of windows that a join delays omits or repeats windows | fixed | `QuerySuccessionTest.omitsNoWindowThatAJoinHolds` | [N2-window-before-delayed-join-replacement](N2-window-before-delayed-join-replacement.md) |
 | N3 | A replacement moves result keys to other partitions | fixed | `ResultRoutingTest.keepsEachKeyInItsPartitionAfterAReplacement` | [N3-replacement-moves-key-partition](N3-replacement-moves-key-partition.md) |
@@ -168,15 +177,6 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N78 | A stalled join hides a missing late record from `audit` | fixed | `AuditTest.requiresALateRecordThatAStalledJoinHasCommitted` | [N78-stalled-join-hides-late-record-from-audit](N78-stalled-join-hides-late-record-from-audit.md) |
 | N79 | Another table hides a lost time range from `audit` | fixed | `AuditTest.failsForALostRangeWhenALaterTableBeginsWithARejectedRecord` | [N79-other-table-hides-lost-range](N79-other-table-hides-lost-range.md) |
 | N80 | Fencing can stall a planned takeover for 6 s | open | none yet | [N80-slow-fencing-in-planned-takeover](N80-slow-fencing-in-planned-takeover.md) |
-| C1 | Selected text freezes a page of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C1-selection-freezes-page](C1-selection-freezes-page.md) |
-| C2 | The editor runs statements outside the selection | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C2-editor-ignores-selection](C2-editor-ignores-selection.md) |
-| C3 | A script that is cut short looks complete | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C3-interrupted-script-looks-complete](C3-interrupted-script-looks-complete.md) |
-| C4 | A result omits its first rows, and charts omit rows silently | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C4-result-omits-first-rows](C4-result-omits-first-rows.md) |
-| C5 | Tooltips round values and read names as markup | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C5-tooltip-rounds-values](C5-tooltip-rounds-values.md) |
-| C6 | Charts use the wrong column and merge keys | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C6-chart-uses-wrong-columns](C6-chart-uses-wrong-columns.md) |
-| C7 | A subscription looks current while the coordinator is paused | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C7-subscription-looks-current](C7-subscription-looks-current.md) |
-| C8 | The filter and order of late records are wrong | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C8-late-record-filter](C8-late-record-filter.md) |
-| C9 | Small errors of the console | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [C9-small-console-errors](C9-small-console-errors.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |

@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchCommandTest {
     private static final String COMMAND =
@@ -41,6 +43,22 @@ class BenchCommandTest {
             JsonNode report = assertEveryQueryVerified(
                     cluster, "quotes --rate 11000 --duration 4s --warm-up 0s --pause 1s:2s:quotes", 30);
             assertThat(report.at("/latency/measured_queries").asInt()).isGreaterThan(20);
+            assertBothWorkloadsVerified(cluster);
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
+    @Test
+    void verifiesEveryQueryOfPreloadedWorkloadsWithSeveralStreams(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        var cluster = new ProcessCluster(directory);
+        try {
+            cluster.startNodes(2);
+            assertEveryQueryVerified(cluster, "quotes --preload --rate 11000 --duration 4s", 30);
+            assertEveryQueryVerified(
+                    cluster, "nexmark --preload --rate 500 --duration 40s --start 2026-01-05T14:30:00Z", 15);
+            assertBothWorkloadsVerified(cluster);
         } finally {
             cluster.killNodes();
         }
@@ -63,19 +81,25 @@ class BenchCommandTest {
                 .isLessThanOrEqualTo(2000);
     }
 
-    /** Mix 3 has 500,000 keys, so its state exceeds this heap. */
-    @Test
+    /** Mix 3 has 500,000 keys, so its state exceeds the account of the first heap, and all of the second. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--rate 500000 --duration 5s --worker-heap 3328m --sample-keys 0.05",
+                "--rate 100000 --duration 10s --worker-heap 1g"
+            })
     @SmallHeapTest.Stress
     @Timeout(900)
-    void finishesAMixWhoseStateMovesToDisk(@TempDir Path workloadDirectory) throws IOException, InterruptedException {
+    void finishesAMixWhoseStateMovesToDisk(String options, @TempDir Path workloadDirectory)
+            throws IOException, InterruptedException {
         new ProcessCluster(workloadDirectory)
                 .startClient(List.of("python3", "../../workloads/generate_mix.py", "3", workloadDirectory.toString()))
                 .awaitResult()
                 .assertSuccess();
 
         String command =
-                "bench --workload %s --preload --rate 100000 --duration 10s --workers 1 --threads 2 --worker-heap 1g --sample-queries 4 --json --base-port %d"
-                        .formatted(workloadDirectory, ProcessCluster.findBasePort());
+                "bench --workload %s --preload %s --workers 1 --threads 2 --sample-queries 4 --json --base-port %d"
+                        .formatted(workloadDirectory, options, ProcessCluster.findBasePort());
         String output = CommandResult.runCommand(command.split(" ")).assertSuccess();
 
         assertThat(new ObjectMapper()
@@ -103,6 +127,11 @@ class BenchCommandTest {
         JsonNode report = new ObjectMapper().readTree(result.assertSuccess());
         assertThat(result.errors()).contains(queryCount + " queries (0 without rows)", "equals the reference");
         return report;
+    }
+
+    private static void assertBothWorkloadsVerified(ProcessCluster cluster) {
+        assertThat(CommandResult.runOnCluster(cluster.directory(), "verify").assertSuccess())
+                .contains("45 queries (0 without rows)", "equals the reference");
     }
 
     private static CommandResult runBench(String options) {
