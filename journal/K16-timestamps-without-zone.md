@@ -1,7 +1,7 @@
 # K16: Clients outside UTC read shifted timestamps
 
 - State: partly fixed
-- Test: `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`; expected failure `returnsTheSameInstantToAClientOutsideUtc`
+- Test: `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`, `ClientDriversTest.exchangesInstantsWithNodePostgresOutsideUtc`; expected failure `returnsTheSameInstantToAClientOutsideUtc`
 - Found by: the project's own record
 
 A `TIMESTAMP` is an instant, but was sent as PostgreSQL's `timestamp`, which JDBC's `getTimestamp` and node-postgres read as local time.
@@ -11,5 +11,10 @@ JDBC names its zone at start-up. A client that names another zone than UTC now g
 PostgreSQL, because JDBC appends the local one to a `LocalDateTime`. Cost: JDBC does not read `timestamptz` as `LocalDateTime`, so such a program outside UTC needs `options=-c TimeZone=UTC`, which
 Bullpen's own commands pass.
 
-**Open.** node-postgres names no zone, and its start-up parameters can be those of libpq. Sending `timestamptz` to all clients was rejected on reasoning, not tried: the Python drivers are right today,
-and would return aware times that never equal naive ones. asyncpg would also take a naive parameter as local time, which is a new silent shift.
+node-postgres names no zone, so `Handshake` recognizes it by the names and order of its start-up parameters. libpq can send the same ones, but by default only after a refused TLS request, and its SCRAM
+user name is empty instead of `*`. On real processes, with and without credentials and through both coordinators, node in Tokyo read and sent the right instant, and psycopg, psycopg2, pg8000 and asyncpg were unchanged.
+
+Cost: a node program's own parser for type 1114 is no longer called. On a cluster without credentials, libpq with `sslmode=disable` and `client_encoding=UTF8` also gets `timestamptz`. `options=-c TimeZone=UTC` undoes both.
+
+**Open.** JDBC in a UTC JVM applies the `Calendar` that a program passes to `getTimestamp`, as it does with PostgreSQL. Its messages equal those of a program that reads `LocalDateTime`, which the manual of 0.2.0
+recommends and which `timestamptz` would break.

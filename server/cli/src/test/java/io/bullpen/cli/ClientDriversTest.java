@@ -237,6 +237,20 @@ class ClientDriversTest {
         runScript("node", "node_client.mjs");
     }
 
+    @Test
+    void exchangesInstantsWithNodePostgresOutsideUtc() throws IOException, InterruptedException {
+        assertThat(runClient("node", "node_timestamps.mjs")).containsExactly("2020-01-01T10:20:30.123Z true");
+    }
+
+    @Test
+    void distinguishesLibpqFromNodePostgresDespiteEqualStartupParameters() throws IOException, InterruptedException {
+        String url = cluster.readStatus().sql();
+        url += (url.contains("?") ? "&" : "?") + "client_encoding=UTF8&application_name=test";
+
+        assertThat(cluster.startClient(List.of("psql", "-XAt", url, "-c", "SELECT TIMESTAMP '2020-01-01 10:20:30.123'"))
+                .awaitResult().assertSuccess().lines()).containsExactly("2020-01-01 10:20:30.123");
+    }
+
     private static Connection openConnection(String queryMode) throws IOException, SQLException {
         String url = cluster.readStatus().sql();
         return SqlConnections.openConnection(url + (url.contains("?") ? "&" : "?") + "preferQueryMode=" + queryMode);

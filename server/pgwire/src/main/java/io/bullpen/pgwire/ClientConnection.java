@@ -142,15 +142,16 @@ final class ClientConnection implements Runnable {
             channel.flush();
         });
         try (QueryProtocol protocol = new QueryProtocol(channel, session)) {
+            String firstScramMessage = null;
             if (authenticator != null) {
                 String clientAddress = request.findClientAddress(authenticator.getCredentials())
                         .orElseGet(this::getPeerAddress);
-                handshake.authenticateUser(request.getUser(), clientAddress, authenticator);
+                firstScramMessage = handshake.authenticateUser(request.getUser(), clientAddress, authenticator);
                 decoder.allowLargeMessages();
             }
             handshakeTimeout.cancel(false);
             channel.write(BackendMessage.AUTHENTICATION_OK);
-            session.applyStartupParameters(request.getSettings());
+            session.applyStartupParameters(request.getSettings(firstScramMessage));
             serveStatements(session, protocol);
         }
     }

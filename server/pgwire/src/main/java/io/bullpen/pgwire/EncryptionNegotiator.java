@@ -1,5 +1,7 @@
 package io.bullpen.pgwire;
 
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import io.bullpen.security.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,11 +22,17 @@ final class EncryptionNegotiator extends ByteToMessageDecoder {
     private static final int MAX_REFUSALS = 2;
     private static final byte TLS_HANDSHAKE_RECORD = 22;
 
+    private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("bullpen.encryption_refused");
+
     private final @Nullable Credentials credentials;
     private int refusalCount;
 
     EncryptionNegotiator(@Nullable Credentials credentials) {
         this.credentials = credentials;
+    }
+
+    static boolean hasRefusedRequest(Channel socket) {
+        return socket.hasAttr(REFUSED);
     }
 
     @Override
@@ -40,6 +48,7 @@ final class EncryptionNegotiator extends ByteToMessageDecoder {
             startTls(context, credentials);
         } else if ((request == TLS_REQUEST || request == GSS_REQUEST) && refusalCount < MAX_REFUSALS) {
             refusalCount++;
+            context.channel().attr(REFUSED).set(true);
             answerRequest(context, input, 'N');
         } else {
             context.pipeline().remove(this);

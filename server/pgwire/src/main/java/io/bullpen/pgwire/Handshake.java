@@ -1,5 +1,7 @@
 package io.bullpen.pgwire;
 
+import java.util.regex.Pattern;
+import java.util.LinkedHashMap;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.security.Authenticator;
@@ -15,6 +17,10 @@ import java.util.TreeMap;
 final class Handshake {
 
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+
+    /** The order in which node-postgres sends its parameters. It always has the first two and the last. */
+    private static final Pattern NODE_PARAMETER_NAMES = Pattern.compile(
+            "user,database(,application_name)?(,\\w+_timeout){0,3}(,options)?,client_encoding");
 
     private final MessageChannel channel;
 
@@ -38,8 +44,8 @@ final class Handshake {
         }
     }
 
-    /** Returns once the client has proved the password of {@code user}. */
-    void authenticateUser(String user, String clientAddress, Authenticator authenticator) throws InterruptedException {
+    /** Returns the client's first SCRAM message, once it has proved the password of {@code user}. */
+    String authenticateUser(String user, String clientAddress, Authenticator authenticator) throws InterruptedException {
         FrontendMessage first = requestResponse(BackendMessage.ofAuthenticationSasl(ScramExchange.MECHANISM));
         byte[] firstBody = first.readString().equals(ScramExchange.MECHANISM) ? first.readValue() : null;
         if (firstBody == null) {
@@ -56,6 +62,7 @@ final class Handshake {
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(user));
         }
         channel.write(BackendMessage.ofAuthenticationSaslFinal(signature.get()));
+        return FrontendMessage.decodeUtf8(firstBody);
     }
 
     private FrontendMessage requestResponse(BackendMessage request) throws InterruptedException {
@@ -80,7 +87,7 @@ final class Handshake {
                     "protocol version %d is not supported; use a client for version 3"
                             .formatted(version >>> Short.SIZE));
         }
-        Map<String, String> parameters = new TreeMap<>();
+        Map<String, String> parameters = new LinkedHashMap<>();
         List<String> unknownOptions = new ArrayList<>();
         for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
             String value = message.readString();
@@ -93,6 +100,12 @@ final class Handshake {
         if (version != StartupRequest.PROTOCOL_VERSION || !unknownOptions.isEmpty()) {
             channel.write(BackendMessage.ofNegotiateProtocolVersion(StartupRequest.PROTOCOL_VERSION, unknownOptions));
             channel.flush();
+        }
+        // libpq can send the same parameters, but by default after a TLS request. node-postgres ends at its refusal.
+        if (NODE_PARAMETER_NAMES.matcher(String.join(",", parameters.keySet())).matches()
+                && "UTF8".equals(parameters.get("client_encoding"))
+                && !EncryptionNegotiator.hasRefusedRequest(channel.getSocket())) {
+            parameters.put(StartupRequest.Connect.NODE_STARTUP_PARAMETER, "true");
         }
         return new StartupRequest.Connect(parameters);
     }

@@ -1,5 +1,6 @@
 package io.bullpen.pgwire;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.security.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -36,6 +37,9 @@ sealed interface StartupRequest {
         private static final String CLIENT_PARAMETER = "bullpen.client";
         private static final String SIGNATURE_PARAMETER = "bullpen.client_signature";
 
+        /** Marks a connection that began as those of node-postgres do. A standby forwards it. */
+        static final String NODE_STARTUP_PARAMETER = "bullpen.node_startup";
+
         Connect withClientAddress(String address, Credentials credentials) {
             Map<String, String> extended = new TreeMap<>(parameters);
             extended.put(CLIENT_PARAMETER, address);
@@ -50,11 +54,18 @@ sealed interface StartupRequest {
                             credentials.verifySignature(address, parameters.getOrDefault(SIGNATURE_PARAMETER, "")));
         }
 
-        /** Returns the parameters that are settings of the session. */
-        Map<String, String> getSettings() {
+        /**
+         * Returns the parameters that are settings of the session. node-postgres reads timestamps in a local zone that it does
+         * not name. If there is a {@code firstScramMessage}, that driver's has the user name {@code *}, and libpq's has none.
+         */
+        Map<String, String> getSettings(@Nullable String firstScramMessage) {
             Map<String, String> settings = new TreeMap<>(parameters);
             settings.keySet()
                     .removeAll(Set.of("user", "database", FORWARDED_PARAMETER, CLIENT_PARAMETER, SIGNATURE_PARAMETER));
+            if (settings.remove(NODE_STARTUP_PARAMETER) != null
+                    && (firstScramMessage == null || firstScramMessage.contains(",n=*,"))) {
+                settings.putIfAbsent("TimeZone", "system");
+            }
             return settings;
         }
 
