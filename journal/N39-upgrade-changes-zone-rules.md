@@ -14,3 +14,5 @@ The list omits Bogota, Tehran, Gaza and Hebron, whose first difference is decade
 Cost: such a query stays exposed to K13 until it is created again. A zone that changed between a JDK's older rules and 2026a is not covered.
 
 The script passes after the fix.
+
+With the fix's condition in `ZoneDatabase.loadRules` removed, the test fails: it gets the release's rules.

@@ -11,3 +11,5 @@ that long after the table's creation, or after the leader's takeover, is answere
 
 **Open.** An earlier range is still refused, as in the script. No fix is possible without an assumption: a topic whose removed record lies in the range, and makes the retained ones late,
 has the same retained records and offsets. That is F35. A threshold on the age of the retained records only makes it rarer, and `retention.ms` proves nothing after `DeleteRecords`.
+
+With the samples disconnected in `RangeSeek` and `MarkRecorder`, the test fails with the refusal, and so does `RecentOffsetsTest.samplesTheOffsetsOfAStreamWithoutQueries` for lack of a sample.

@@ -13,3 +13,5 @@ A new leader starts without them, so under such a retention its previews start, 
 The same test judged `DocumentedExamplesTest` weaker than before, because F33's fix adds a time bound to an example that no longer has a preview. That is unchanged.
 
 The script passes after the fix.
+
+With the recent marks disconnected in `RangeSeek` and `MarkRecorder`, both tests fail: the range is refused, and the leader has no mark.

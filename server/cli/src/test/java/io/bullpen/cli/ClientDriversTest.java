@@ -248,7 +248,10 @@ class ClientDriversTest {
         url += (url.contains("?") ? "&" : "?") + "client_encoding=UTF8&application_name=test";
 
         assertThat(cluster.startClient(List.of("psql", "-XAt", url, "-c", "SELECT TIMESTAMP '2020-01-01 10:20:30.123'"))
-                .awaitResult().assertSuccess().lines()).containsExactly("2020-01-01 10:20:30.123");
+                        .awaitResult()
+                        .assertSuccess()
+                        .lines())
+                .containsExactly("2020-01-01 10:20:30.123");
     }
 
     private static Connection openConnection(String queryMode) throws IOException, SQLException {

@@ -1,12 +1,12 @@
 package io.bullpen.pgwire;
 
-import io.netty.channel.Channel;
-import io.netty.util.AttributeKey;
 import io.bullpen.security.Credentials;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,16 @@
 package io.bullpen.pgwire;
 
-import java.util.regex.Pattern;
-import java.util.LinkedHashMap;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.ScramExchange;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The start of a connection: protocol version and authentication. */
 final class Handshake {
@@ -19,8 +18,8 @@ final class Handshake {
     private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
 
     /** The order in which node-postgres sends its parameters. It always has the first two and the last. */
-    private static final Pattern NODE_PARAMETER_NAMES = Pattern.compile(
-            "user,database(,application_name)?(,\\w+_timeout){0,3}(,options)?,client_encoding");
+    private static final Pattern NODE_PARAMETER_NAMES =
+            Pattern.compile("user,database(,application_name)?(,\\w+_timeout){0,3}(,options)?,client_encoding");
 
     private final MessageChannel channel;
 
@@ -45,7 +44,8 @@ final class Handshake {
     }
 
     /** Returns the client's first SCRAM message, once it has proved the password of {@code user}. */
-    String authenticateUser(String user, String clientAddress, Authenticator authenticator) throws InterruptedException {
+    String authenticateUser(String user, String clientAddress, Authenticator authenticator)
+            throws InterruptedException {
         FrontendMessage first = requestResponse(BackendMessage.ofAuthenticationSasl(ScramExchange.MECHANISM));
         byte[] firstBody = first.readString().equals(ScramExchange.MECHANISM) ? first.readValue() : null;
         if (firstBody == null) {

@@ -1,6 +1,5 @@
 package io.bullpen.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.security.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The purpose of a new connection. A standby marks a request that it forwards, and no request is forwarded twice, so

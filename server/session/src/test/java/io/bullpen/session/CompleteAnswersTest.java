@@ -314,6 +314,19 @@ class CompleteAnswersTest extends SessionFixture {
     }
 
     @Test
+    void refusesToSortByAnAliasOfTwoExpressions() throws InterruptedException {
+        execute("CREATE TABLE numbers (n INT PRIMARY KEY); INSERT INTO numbers VALUES (1), (2)");
+
+        for (String term : List.of("z + 0", "z")) {
+            assertFails("SELECT n AS z, -n AS z FROM numbers ORDER BY " + term, SqlState.AMBIGUOUS_COLUMN, "\"z\"");
+        }
+        assertThat(queryRows("SELECT -n AS z, -n AS z FROM numbers ORDER BY z + 0"))
+                .isEqualTo(queryRows("SELECT -n, -n FROM numbers ORDER BY 1"));
+        assertThat(queryRows("SELECT -n AS n, 0 AS n FROM numbers ORDER BY n + 0"))
+                .isEqualTo(queryRows("SELECT -n, 0 FROM numbers ORDER BY 1 DESC"));
+    }
+
+    @Test
     void joinsAReferenceTableAtTheEventTimeOfItsLeftSide() throws InterruptedException {
         appendTrade(0, ORIGIN_MILLIS + 10_000);
         execute(CREATE_SYMBOLS + "; INSERT INTO symbols VALUES ('A', 'old', 1)");

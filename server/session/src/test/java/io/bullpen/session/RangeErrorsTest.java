@@ -64,6 +64,7 @@ class RangeErrorsTest extends SessionFixture {
                         "SELECT symbol, t, SUM(v) OVER (PARTITION BY symbol ORDER BY window_time ROWS 1 PRECEDING) AS v FROM ("
                                 + BARS + ")",
                         List.of(10, 12)),
+                Arguments.of(NESTED_FRAMES, List.of(10, 11, 12)),
                 Arguments.of(NESTED_FRAMES + " WHERE symbol < 'C'", List.of(10, 11, 12)),
                 Arguments.of("""
                         SELECT symbol, window_end AS t, SUM(100 / quantity) AS v
@@ -94,9 +95,31 @@ class RangeErrorsTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N68a", message = "division by zero")
     void ignoresAnUnusedErrorBelowNestedFramesWithANewKey() throws InterruptedException {
         assertUnaffected("SELECT * FROM (" + NESTED_FRAMES + ") WHERE t = '2027-01-07 00:00:20'");
+    }
+
+    @Test
+    void failsForAnErrorBelowNestedFramesInAKeyThatSeemsNew() {
+        appendOrder("\"D\"", 0, 40);
+        appendOrder("\"D\"", 5, 50);
+        appendOrder("\"A\"", 5, 50);
+        appendOrder("\"A\"", 5, 51);
+
+        assertThatThrownBy(() -> queryRows("SELECT * FROM (" + NESTED_FRAMES + ") WHERE t = '2027-01-07 00:00:50'"))
+                .hasMessageContaining("division by zero");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N68a", message = "division by zero")
+    void ignoresAnUnusedErrorIfOverAThousandKeysAreNew() throws InterruptedException {
+        for (int index = 0; index <= 1000; index++) {
+            appendOrder("\"N%d\"".formatted(index), 5, 40);
+        }
+        appendOrder("\"A\"", 5, 41);
+
+        assertUnaffected("SELECT * FROM (%s) WHERE t = '2027-01-07 00:00:40'"
+                .formatted(FRAME.formatted("PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING")));
     }
 
     @Test

@@ -1,20 +1,23 @@
 package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.ZoneDatabase;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,13 +26,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RevisedZoneTest extends SessionFixture {
     private static final String ZONE = "America/Vancouver";
 
+    /** Simulates a JDK from before the revision, when the zone had the clock changes of Los Angeles. */
+    @BeforeEach
+    void installOutdatedRules() throws ReflectiveOperationException {
+        getCachedRules().put(ZONE, ZoneDatabase.getRules("America/Los_Angeles"));
+    }
+
+    @AfterEach
+    void removeOutdatedRules() throws ReflectiveOperationException {
+        getCachedRules().remove(ZONE);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "WITH ('state' = 'empty')"})
     void refusesASwitchThatOutdatedRulesWouldDefer(String options) throws InterruptedException {
         Instant cut = Instant.parse("2026-11-12T12:00:00Z");
-        assumeTrue(
-                ZoneId.of(ZONE).getRules().getOffset(cut).equals(ZoneOffset.ofHours(-8)),
-                "the JDK has the revised rules");
         QueryEntry stored = storeQuery("DAY", cut);
 
         assertFails(
@@ -47,6 +58,13 @@ class RevisedZoneTest extends SessionFixture {
 
         assertThat(Instant.EPOCH.plusNanos(getQuery("q").outputStartNanos())).isEqualTo(expected);
         assertThat(queryRows("SHOW QUERIES")).singleElement().asString().contains("runs an outdated plan until");
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Map<String, ZoneRules> getCachedRules() throws ReflectiveOperationException {
+        Field cache = ZoneDatabase.class.getDeclaredField("RULES_BY_ZONE");
+        cache.setAccessible(true);
+        return (Map<String, ZoneRules>) cache.get(null);
     }
 
     private QueryEntry storeQuery(String unit, Instant cut) throws InterruptedException {

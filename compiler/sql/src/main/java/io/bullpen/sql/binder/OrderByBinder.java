@@ -7,7 +7,9 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -127,6 +129,25 @@ final class OrderByBinder {
                 }
             }
         }
-        return binder.bindExpression(term, Coercions::requireStorable);
+        Expression bound = binder.bindExpression(term, Coercions::requireStorable);
+        if (query instanceof SqlSelect select) {
+            checkAliasesAreUnique(term, select.getSelectList());
+        }
+        return bound;
+    }
+
+    /** The result columns do not show a repeated alias, because it gets a suffix. */
+    static void checkAliasesAreUnique(SqlNode term, SqlNodeList items) {
+        Map<String, SqlNode> itemsByAlias = new HashMap<>();
+        for (SqlNode item : items) {
+            if (containsAlias(term, SqlNodeList.of(item))) {
+                String alias = ((SqlCall) item).operand(1).toString();
+                if (!itemsByAlias.computeIfAbsent(alias, _ -> item).equalsDeep(item, Litmus.IGNORE)) {
+                    throw new QueryException(
+                            SqlState.AMBIGUOUS_COLUMN,
+                            "ORDER BY column \"%s\" is ambiguous; rename one of the result columns".formatted(alias));
+                }
+            }
+        }
     }
 }

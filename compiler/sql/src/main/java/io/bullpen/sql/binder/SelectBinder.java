@@ -81,6 +81,14 @@ final class SelectBinder {
                         .orElse(null);
     }
 
+    private @Nullable SqlNode findSortItem(SqlIdentifier name) {
+        SqlNode item = findAliasedItem(name);
+        if (item != null) {
+            OrderByBinder.checkAliasesAreUnique(name, select.getSelectList());
+        }
+        return item;
+    }
+
     Relation bindSelect() {
         requireListLength(select.getWindowList().size(), "named windows");
         ExpressionBinder groupBinder = inputBinder
@@ -172,7 +180,7 @@ final class SelectBinder {
     private NameScope bindSelectList(ExpressionBinder binder) {
         List<NameScope.Field> fields = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
-            ExpressionBinder itemBinder = context.isSortTerm(item) ? binder.withAliases(this::findAliasedItem) : binder;
+            ExpressionBinder itemBinder = context.isSortTerm(item) ? binder.withAliases(this::findSortItem) : binder;
             for (NameScope.Field field : expandItem(item, fields.size(), itemBinder)) {
                 fields.add(new NameScope.Field("", field.name(), finishExpression(item, field.expression())));
             }

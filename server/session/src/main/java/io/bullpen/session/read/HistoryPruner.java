@@ -4,11 +4,13 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.session.value.MemoryCharge;
@@ -47,12 +49,57 @@ record HistoryPruner(Replay replay) {
         return pruned.withInputs(inputs);
     }
 
+    /**
+     * Returns a time before which no error affects a row of {@code node} at the {@code required} times, or {@code Long.MIN_VALUE}.
+     * For nested frames, {@link #pruneHistory} keeps the inner history of all keys if one key needs the whole outer history. This
+     * prunes the history of such keys, and that of all others, in separate plans.
+     */
+    long findUnusedErrorsEnd(LogicalNode node, TimeRange required) throws InterruptedException {
+        TimeRange times = required.intersect(TimeAnalysis.boundOutputTimes(node));
+        if (node instanceof FilterNode || node instanceof ProjectNode) {
+            return findUnusedErrorsEnd(
+                    node.getInputs().getFirst(), TimeAnalysis.boundRequiredInputTimes(node, 0, times));
+        }
+        if (!(node instanceof OverNode over)
+                || times.isEmpty()
+                || times.firstNanos() == Long.MIN_VALUE
+                || !containsFrames(over.input())) {
+            return Long.MIN_VALUE;
+        }
+        long errorNanos = findLastErrorNanos(over, times);
+        List<Expression> conjuncts = errorNanos == Long.MIN_VALUE
+                ? List.of()
+                : buildKeyConjuncts(over, selectUncertainRows(over, times, errorNanos + 1));
+        if (conjuncts.isEmpty()) {
+            return Long.MIN_VALUE;
+        }
+        Expression isUncertain = new Call(
+                ScalarFunction.COALESCE,
+                List.of(Expressions.combineConjuncts(conjuncts), Literal.of(false, SqlType.BOOLEAN)),
+                SqlType.BOOLEAN);
+        for (Expression keys :
+                List.of(isUncertain, new Call(ScalarFunction.NOT, List.of(isUncertain), SqlType.BOOLEAN))) {
+            LogicalNode restricted = KeyPushdown.restrictRows(over, TimeRange.EMPTY, List.of(keys));
+            if (findLastErrorNanos(pruneHistory(restricted, times), times) != Long.MIN_VALUE) {
+                return Long.MIN_VALUE;
+            }
+        }
+        return times.firstNanos();
+    }
+
+    private static boolean containsFrames(LogicalNode node) {
+        return node instanceof OverNode || node.getInputs().stream().anyMatch(HistoryPruner::containsFrames);
+    }
+
+    private long findLastErrorNanos(LogicalNode node, TimeRange times) throws InterruptedException {
+        return replay.findLastErrorNanos(new FilterNode(node, times.toPredicate()), times.firstNanos());
+    }
+
     private LogicalNode excludeErrors(LogicalNode node, TimeRange times) throws InterruptedException {
         LogicalNode pruned = node;
         long previousNanos = Long.MAX_VALUE;
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-            long errorNanos =
-                    replay.findLastErrorNanos(new FilterNode(pruned, times.toPredicate()), times.firstNanos());
+            long errorNanos = findLastErrorNanos(pruned, times);
             if (errorNanos == Long.MIN_VALUE || errorNanos >= previousNanos) {
                 break;
             }

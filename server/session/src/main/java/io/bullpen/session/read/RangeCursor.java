@@ -18,6 +18,7 @@ final class RangeCursor implements ResultCursor<List<@Nullable Object>> {
     private ResultCursor<List<@Nullable Object>> rows;
     private boolean isFirstBatch = true;
     private boolean hasEvaluationError;
+    private long unusedErrorsEndNanos = Long.MIN_VALUE;
 
     RangeCursor(Replay replay, LogicalNode node, List<Expression> values) throws InterruptedException {
         this.replay = replay;
@@ -28,21 +29,38 @@ final class RangeCursor implements ResultCursor<List<@Nullable Object>> {
 
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
-        if (isFirstBatch) {
-            isFirstBatch = false;
-            try {
-                return rows.readBatch();
-            } catch (QueryException e) {
-                if (!hasEvaluationError) {
-                    throw e;
-                }
-                rows.close();
-                // The statement's memory limit covers the state of only one replay at a time.
-                rows = List::of;
-                rows = openRows(new HistoryPruner(replay).pruneHistory(node, TimeRange.ALL));
+        if (!isFirstBatch) {
+            return rows.readBatch();
+        }
+        isFirstBatch = false;
+        HistoryPruner pruner = new HistoryPruner(replay);
+        try {
+            return rows.readBatch();
+        } catch (QueryException e) {
+            closeAfterEvaluationError(e);
+            rows = openRows(pruner.pruneHistory(node, TimeRange.ALL));
+        }
+        try {
+            return rows.readBatch();
+        } catch (QueryException e) {
+            closeAfterEvaluationError(e);
+            unusedErrorsEndNanos = pruner.findUnusedErrorsEnd(node, TimeRange.ALL);
+            if (unusedErrorsEndNanos == Long.MIN_VALUE) {
+                throw e;
             }
+            rows = openRows(node);
         }
         return rows.readBatch();
+    }
+
+    /** Throws any other {@code failure}. The statement's memory limit covers the state of only one replay at a time. */
+    private void closeAfterEvaluationError(QueryException failure) {
+        if (!hasEvaluationError) {
+            throw failure;
+        }
+        hasEvaluationError = false;
+        rows.close();
+        rows = List::of;
     }
 
     @Override
@@ -52,8 +70,10 @@ final class RangeCursor implements ResultCursor<List<@Nullable Object>> {
 
     private ResultCursor<List<@Nullable Object>> openRows(LogicalNode root) throws InterruptedException {
         return replay.runPlan(TimeAnalysis.restrictInputTimes(root, TimeRange.ALL), values, null, error -> {
-            hasEvaluationError = true;
-            error.failStatement();
+            if (error.timeNanos() >= unusedErrorsEndNanos) {
+                hasEvaluationError = true;
+                error.failStatement();
+            }
         });
     }
 }
