@@ -1,5 +1,7 @@
 package io.bullpen.faults.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -367,6 +369,66 @@ class FastClockTest extends ClusterFixture {
         simulator.runFor(5000);
 
         assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15_000})
+    void makesNoRecordLateWhileTheWorkersOfATableAreDown(int delayMillis) {
+        startCluster("off");
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        runFeed(delayMillis);
+        appendFastEvent(70_000);
+        runFeed(25_000);
+
+        cluster.restartNode("worker");
+        runFeed(15_000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
+    void boundsAFutureRecordThatFollowsOneWithALaterTimestamp() {
+        startClusterWithoutQuery("off");
+        appendFastEvent(FIFTY_MINUTES);
+        runFeed(10_000);
+        appendFastEvent(80_000);
+        runFeed(60_000);
+
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(5000);
+
+        assertOnlyRejected(2);
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 1500, 2000, 2500})
+    void boundsARecordJustBeyondTheSkewBeforeTheFirstQuery(int delayMillis) {
+        startClusterWithoutQuery("off");
+        runFeed(delayMillis);
+        appendFastEvent(62_500);
+        runFeed(2500);
+
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
+    void keepsRecordsReplayableWithOneBoundPerMinuteForAWeek() {
+        startClusterWithoutQuery("off");
+        List<ArrivalBound> bounds = LongStream.range(0, Duration.ofDays(7).toMinutes())
+                .mapToObj(minute -> new ArrivalBound(
+                        0, new OffsetRange(minute, minute + 1), Duration.ofMinutes(minute).toNanos()))
+                .toList();
+        StreamEntry stream = getCatalog()
+                .apply(List.of(new CatalogChange.AddArrivalBounds("events", bounds)))
+                .getStream("events");
+
+        List<OffsetRange> retained = List.of(new OffsetRange(0, bounds.size()));
+        assertThat(stream.listReplayableOffsets(retained)).isEqualTo(retained);
     }
 
     @Test

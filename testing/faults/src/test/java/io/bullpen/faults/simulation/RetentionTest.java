@@ -333,6 +333,27 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
+    void keepsTheRecordsThatExpireWhileOnlyWorkersWithoutTasksRun() {
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator").kill();
+        cluster.startWorker("second", 2);
+        cluster.startWorker("third", 2);
+        runFeed(20_000);
+        cluster.getProcess("worker").kill();
+        runFeed(40_000);
+        for (String worker : List.of("second", "third")) {
+            cluster.getProcess(worker).kill();
+            runFeed(40_000);
+            cluster.restartNode(worker);
+        }
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
     void sharesOneArchiveAcrossRepeatedOutagesOfTheCoordinator() {
         log.enforceRetention("events", 30_000, -1);
         for (int second = 0; second < 240; second++) {
