@@ -27,6 +27,10 @@ public record Namespace(String prefix) {
         return new LogPartition(prefix + ".lease", 0);
     }
 
+    public LogPartition getArchiverLeasePartition() {
+        return new LogPartition(prefix + ".archiver-lease", 0);
+    }
+
     public LogPartition getErrorPartition() {
         return new LogPartition(prefix + ".errors", 0);
     }

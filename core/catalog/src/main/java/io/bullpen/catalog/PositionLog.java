@@ -113,7 +113,7 @@ public final class PositionLog {
             LogService log, Namespace namespace, int dataflowId, Generation generation, List<QueryEntry> queries) {
         return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
             List<Progress> committed = snapshot.decodePayloads(dataflowId).stream()
-                    .map(value -> JSON.decodeValue(decompressValue(value), Progress.class))
+                    .map(PositionLog::decodeProgress)
                     .filter(progress ->
                             progress.generation() == generation.recovery().generationNumber())
                     .toList();
@@ -130,7 +130,7 @@ public final class PositionLog {
         int queryId = suspended.query().id();
         return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
             List<SavedPart> stored = snapshot.decodePayloads(queryId).stream()
-                    .map(value -> (SavedPart) JSON.decodeValue(decompressValue(value), Progress.class))
+                    .map(value -> (SavedPart) decodeProgress(value))
                     .sorted(Comparator.comparingInt(SavedPart::task))
                     .toList();
             // Every generation replaces the part of task 0. Their numbers give no order, because a merge changes the
@@ -205,6 +205,10 @@ public final class PositionLog {
                 sideOutputOffsets,
                 readPositions,
                 RowCounts.sumCounts(rowCounts, queryIds::contains));
+    }
+
+    static Progress decodeProgress(ByteSlice payload) {
+        return JSON.decodeValue(decompressValue(payload), Progress.class);
     }
 
     private static ByteSlice compressValue(ByteSlice value) {

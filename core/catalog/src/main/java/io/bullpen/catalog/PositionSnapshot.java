@@ -35,7 +35,7 @@ public final class PositionSnapshot {
 
     private record StoredValue(long offset, ByteSlice bytes, boolean original) {}
 
-    private PositionSnapshot(LogPartition partition, long endOffset) {
+    PositionSnapshot(LogPartition partition, long endOffset) {
         this.endOffset = endOffset;
         this.partition = partition;
     }
@@ -100,7 +100,7 @@ public final class PositionSnapshot {
                                 : CompletableFuture.failedFuture(failure)));
     }
 
-    private void addRecord(RecordCursor record) {
+    void addRecord(RecordCursor record) {
         String key =
                 Objects.requireNonNullElse(record.getKey(), ByteSlice.EMPTY).decodeUtf8();
         byte[] bytes =

@@ -12,14 +12,14 @@ import java.util.concurrent.CompletableFuture;
 public final class SystemTopics {
     private static final Map<String, String> PERMANENT =
             Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1");
+    private static final Map<String, String> SHORT_LIVED =
+            Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
     private static final int POSITION_SEGMENT_BYTES = 4 << 20;
     private static final int CHECKPOINT_SEGMENT_BYTES = 32 << 20;
 
     private SystemTopics() {}
 
     public static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
-        Map<String, String> shortLived =
-                Map.of("cleanup.policy", "delete", "segment.bytes", "1048576", "retention.ms", "3600000");
         String catalogTopic = namespace.getCatalogPartition().topic();
         return CompletableFuture.allOf(
                 // An empty position topic beside an existing catalog would make a recovery repeat committed output.
@@ -32,7 +32,7 @@ public final class SystemTopics {
                                         withSegmentBytes(POSITION_SEGMENT_BYTES))
                                 : CompletableFuture.allOf()),
                 log.createTopic(namespace.getErrorPartition().topic(), 1, PERMANENT),
-                log.createTopic(namespace.getLeasePartition().topic(), 1, shortLived));
+                log.createTopic(namespace.getLeasePartition().topic(), 1, SHORT_LIVED));
     }
 
     /** Returns the settings of {@code topic} without which Kafka would delete records that a recovery needs. */
@@ -52,6 +52,10 @@ public final class SystemTopics {
 
     public static CompletableFuture<Void> createArchiveTopic(LogService log, ArchiveTopic topic) {
         return log.createTopic(topic.name(), ArchiveTopic.PARTITION_COUNT, withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
+    }
+
+    public static CompletableFuture<Void> createArchiverLeaseTopic(LogService log, Namespace namespace) {
+        return log.createTopic(namespace.getArchiverLeasePartition().topic(), 1, SHORT_LIVED);
     }
 
     /** Configures a topic whose old records Bullpen deletes, which frees disk space one segment at a time. */

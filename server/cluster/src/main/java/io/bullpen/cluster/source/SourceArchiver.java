@@ -1,5 +1,7 @@
 package io.bullpen.cluster.source;
 
+import io.bullpen.catalog.CheckpointTracker;
+import java.util.function.Function;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
@@ -66,11 +68,15 @@ public final class SourceArchiver {
     /**
      * What a node knows, and what it copies.
      *
-     * @param selector takes the ID of an archive
+     * @param checkpoints returns the latest checkpoint of a dataflow that is known to be complete
      * @param copiesEarly requires the {@code status} of all tasks, without which a stall cannot be told from progress
      */
     public record Assignment(
-            Supplier<Catalog> catalog, Supplier<ClusterStatus> status, IntPredicate selector, boolean copiesEarly) {}
+            Supplier<Catalog> catalog, Supplier<ClusterStatus> status, Function<DataflowEntry, ReplayMark> checkpoints, boolean copiesEarly) {
+        public static Assignment createForWorker(Supplier<Catalog> catalog, CheckpointTracker tracker) {
+            return new Assignment(catalog, () -> new ClusterStatus(List.of()), tracker::findCheckpoint, /* copiesEarly= */ false);
+        }
+    }
 
     private record SourceTopic(String name, String id) {
         SourceTopic(StreamEntry stream) {
@@ -80,7 +86,7 @@ public final class SourceArchiver {
 
     public SourceArchiver(ClusterControl control, NodeEnvironment environment, Scope term, Executor copyThread) {
         this(
-                new Assignment(control::getCatalog, control::getStatus, _ -> true, /* copiesEarly= */ true),
+                new Assignment(control::getCatalog, control::getStatus, dataflow -> control.getStatus().findLatestCheckpoint(dataflow), /* copiesEarly= */ true),
                 environment,
                 term,
                 copyThread);
@@ -103,9 +109,6 @@ public final class SourceArchiver {
             Catalog catalog = assignment.catalog().get();
             List<SourceTopic> unused = new ArrayList<>(monitors.keySet());
             for (DataflowEntry dataflow : catalog.dataflows().values()) {
-                if (!assignment.selector().test(dataflow.getArchiveId())) {
-                    continue;
-                }
                 DataflowArchive archive = archives.computeIfAbsent(dataflow.getArchiveId(), DataflowArchive::new);
                 for (StreamEntry stream : catalog.listStreams(dataflow)) {
                     archive.addInput(dataflow.getArchiveInput(stream.table().name()));
@@ -324,7 +327,7 @@ public final class SourceArchiver {
         /** Returns false while a later checkpoint is likely to be reported soon. */
         private boolean tryUpdateCheckpoint(DataflowEntry dataflow) {
             ClusterStatus status = assignment.status().get();
-            ReplayMark reported = status.findLatestCheckpoint(dataflow);
+            ReplayMark reported = assignment.checkpoints().apply(dataflow);
             if (reported.timeNanos() >= checkpoint.timeNanos()) {
                 checkpoint = reported;
             }

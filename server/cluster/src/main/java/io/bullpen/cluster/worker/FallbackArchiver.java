@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -15,34 +16,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Continues the archives of the dataflows whose task 0 is assigned to this worker, while no coordinator renews its lease. Writers
- * of an archive fence each other, so an overlap with a leader only delays copies.
+ * Continues all archives while no coordinator renews its lease, if this worker holds the {@link ArchiverLease}. Writers of an
+ * archive fence each other, so an overlap with a leader or another worker only delays copies.
  */
 final class FallbackArchiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(FallbackArchiver.class);
     private static final int POLL_MILLIS = 3000;
 
-    private final String workerId;
     private final NodeEnvironment environment;
     private final Scope scope;
-    private final SourceArchiver.Assignment assignment;
+    private final Supplier<Catalog> catalog;
     private final Executor copyThread;
     private long leaseOffset = -1;
     private @Nullable Scope copying;
 
-    /** {@code status} has the tasks of this worker, among which task 0 reports the last checkpoint. */
-    FallbackArchiver(
-            String workerId,
-            NodeEnvironment environment,
-            Scope scope,
-            Supplier<Catalog> catalog,
-            Supplier<ClusterStatus> status,
-            Executor copyThread) {
-        this.workerId = workerId;
+    FallbackArchiver(NodeEnvironment environment, Scope scope, Supplier<Catalog> catalog, Executor copyThread) {
         this.environment = environment;
         this.scope = scope;
+        this.catalog = catalog;
         this.copyThread = copyThread;
-        assignment = new SourceArchiver.Assignment(catalog, status, this::isAssigned, /* copiesEarly= */ false);
     }
 
     void start() {
@@ -51,7 +43,7 @@ final class FallbackArchiver {
     }
 
     private CompletableFuture<?> pollLease() {
-        if (streamDataflows().noneMatch(dataflow -> isAssigned(dataflow.getArchiveId()))) {
+        if (catalog.get().dataflows().isEmpty()) {
             stopCopying();
             return CompletableFuture.allOf();
         }
@@ -65,11 +57,18 @@ final class FallbackArchiver {
         if (offset != leaseOffset) {
             stopCopying();
         } else if (copying == null) {
-            LOGGER.info("No coordinator renews its lease; archiving the source records that are about to expire");
-            copying = new Scope(scope, scope::fail);
-            new SourceArchiver(assignment, environment, copying, copyThread).start();
+            copying = new Scope(environment.scheduler(), scope::fail);
+            new ArchiverLease(environment.log(), environment.namespace(), copying, this::startCopying).start();
         }
         leaseOffset = offset;
+    }
+
+    private void startCopying(Scope term) {
+        LOGGER.info("No coordinator renews its lease; archiving the source records that are about to expire");
+        var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), term);
+        checkpoints.start();
+        new SourceArchiver(SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread)
+                .start();
     }
 
     private void stopCopying() {
@@ -77,19 +76,5 @@ final class FallbackArchiver {
             copying.close();
             copying = null;
         }
-    }
-
-    /** The owner of an archive precedes the side-output passes that share it. */
-    private boolean isAssigned(int archiveId) {
-        return streamDataflows()
-                .filter(dataflow -> dataflow.getArchiveId() == archiveId)
-                .flatMap(dataflow -> Stream.ofNullable(dataflow.generation()))
-                .flatMap(generation -> generation.tasks().stream())
-                .limit(1)
-                .anyMatch(slot -> slot.workerId().equals(workerId));
-    }
-
-    private Stream<DataflowEntry> streamDataflows() {
-        return assignment.catalog().get().dataflows().values().stream();
     }
 }

@@ -94,8 +94,7 @@ public final class Worker implements AutoCloseable {
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
         host = new Host(settings);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
-        archiver = new FallbackArchiver(
-                id, environment, scope, catalogLog::getCatalog, this::getLocalStatus, threadFactory.apply("archive"));
+        archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, threadFactory.apply("archive"));
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -308,17 +307,6 @@ public final class Worker implements AutoCloseable {
                 .map(Task::getStatus)
                 .filter(Objects::nonNull)
                 .toList();
-    }
-
-    private ClusterStatus getLocalStatus() {
-        return new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
-                identity.id(),
-                identity.address(),
-                identity.threadCount(),
-                ClusterStatus.State.ACTIVE,
-                warmUps.isWarming(),
-                0,
-                listStatuses())));
     }
 
     private void sendHeartbeat() {
