@@ -16,9 +16,7 @@ public record ReadFrontier(long offset, long releasedNanos) {
         StreamEntry stream = catalog.getStream(table);
         LongStream.Builder offsets = LongStream.builder();
         LongStream.Builder times = LongStream.builder();
-        stream.getArrivalBounds(partition)
-                .bounds()
-                .forEach(bound -> offsets.add(bound.offsets().end()));
+        offsets.add(stream.getArrivalBounds(partition).getEndOffset());
         // The records from before an upgrade keep the rules of release 0.1.0, which had no bounds.
         List<Long> legacyEnds = stream.schemaHistory().legacyEndOffsets();
         if (legacyEnds == null || partition < legacyEnds.size()) {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.stream.Collectors;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * @param advances watermarks raised without data, including those with which new partitions joined; one per offset
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
  * @param marks where reading can begin with a known watermark
- * @param arrivalBounds ordered by partition and offset
+ * @param legacyBounds the arrival bounds of format version 2, which the constructor moves to {@code boundsByPartition}
  */
 @Stored("StreamEntry")
 public record StreamEntry(
@@ -31,7 +32,8 @@ public record StreamEntry(
         @Stored("advances") List<SourcePoint> advances,
         @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
         @Stored("marks") List<ReplayMark> marks,
-        @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> arrivalBounds,
+        @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> legacyBounds,
+@Stored(value = "boundsByPartition", defaultJson = "{}") Map<Integer, ArrivalBounds> boundsByPartition,
 
         @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
         SchemaHistory schemaHistory,
@@ -39,6 +41,17 @@ public record StreamEntry(
         @Stored(value = "requiredWatermarks", defaultJson = "[]")
         List<RequiredWatermark> requiredWatermarks)
         implements CatalogChange {
+
+    public StreamEntry {
+        if (!legacyBounds.isEmpty()) {
+            boundsByPartition = legacyBounds.stream()
+                    .collect(Collectors.groupingBy(
+                            ArrivalBound::partition,
+                            TreeMap::new,
+                            Collectors.collectingAndThen(Collectors.toList(), ArrivalBounds::convertLegacyBounds)));
+            legacyBounds = List.of();
+        }
+    }
 
     /** Creates an entry with the default timing and without marks. */
     public StreamEntry(
@@ -56,6 +69,7 @@ public record StreamEntry(
                 committedSideOutputs,
                 List.of(),
                 List.of(),
+                Map.of(),
                 SchemaHistory.EMPTY,
                 List.of());
     }
@@ -84,9 +98,12 @@ public record StreamEntry(
     }
 
     public ArrivalBounds getArrivalBounds(int partition) {
-        return new ArrivalBounds(arrivalBounds.stream()
-                .filter(bound -> bound.partition() == partition)
-                .toList());
+        return boundsByPartition.getOrDefault(partition, new ArrivalBounds(partition, 0, List.of()));
+    }
+
+    /** Decodes all arrival bounds, ordered by partition and offset. */
+    public List<ArrivalBound> arrivalBounds() {
+        return boundsByPartition.values().stream().flatMap(bounds -> bounds.streamBounds(0)).toList();
     }
 
     /** Returns the part of each partition's {@code retained} offsets for which no arrival bound has been removed. */
@@ -94,15 +111,19 @@ public record StreamEntry(
         return IntStream.range(0, retained.size())
                 .mapToObj(partition -> {
                     OffsetRange range = retained.get(partition);
-                    long firstOffset = getArrivalBounds(partition).findFirstReplayableOffset();
+                    long firstOffset = getArrivalBounds(partition).firstReplayableOffset();
                     return new OffsetRange(Math.clamp(firstOffset, range.start(), range.end()), range.end());
                 })
                 .toList();
     }
 
     StreamEntry withArrivalBounds(List<ArrivalBound> added) {
-        List<ArrivalBound> all = ArrivalBounds.mergeBounds(arrivalBounds, added);
-        return copyWith(copy -> copy.arrivalBounds = all);
+        Map<Integer, ArrivalBounds> all = new TreeMap<>(boundsByPartition);
+        int maxCount = ArrivalBounds.computeMaxCount(partitionCount);
+        added.stream()
+                .collect(Collectors.groupingBy(ArrivalBound::partition))
+                .forEach((partition, bounds) -> all.put(partition, getArrivalBounds(partition).addBounds(bounds, maxCount)));
+        return copyWith(copy -> copy.boundsByPartition = all);
     }
 
     public StreamEntry withTiming(StreamTiming newTiming) {
@@ -155,13 +176,12 @@ public record StreamEntry(
                 .orElse(advances);
         List<SourcePoint> newAdvances = StreamHistory.retainHighest(
                 collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
-        List<ArrivalBound> retainedBounds = arrivalBounds.stream()
-                .filter(bound -> bound.offsets().end() > startOffsets.get(bound.partition()))
-                .toList();
+        Map<Integer, ArrivalBounds> retainedBounds = new TreeMap<>(boundsByPartition);
+        retainedBounds.replaceAll((partition, bounds) -> bounds.removeBoundsBelow(startOffsets.get(partition)));
         return copyWith(copy -> {
             copy.advances = newAdvances;
             copy.marks = newMarks;
-            copy.arrivalBounds = retainedBounds;
+            copy.boundsByPartition = retainedBounds;
             copy.schemaHistory = schemaHistory.pruneBelow(startOffsets);
         });
     }
@@ -177,7 +197,8 @@ public record StreamEntry(
                 copy.advances,
                 copy.committedSideOutputs,
                 copy.marks,
-                copy.arrivalBounds,
+                List.of(),
+copy.boundsByPartition,
                 copy.schemaHistory,
                 copy.requiredWatermarks);
     }
@@ -190,7 +211,7 @@ public record StreamEntry(
         List<SourcePoint> advances = advances();
         Map<Integer, List<OffsetRange>> committedSideOutputs = committedSideOutputs();
         List<ReplayMark> marks = marks();
-        List<ArrivalBound> arrivalBounds = arrivalBounds();
+        Map<Integer, ArrivalBounds> boundsByPartition = boundsByPartition();
         SchemaHistory schemaHistory = schemaHistory();
         List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
     }

@@ -109,15 +109,16 @@ public final class ArrivalRecorder {
         boolean consumedElsewhere = consumed.contains(waiting.nextOffset());
         long skewNanos = Objects.requireNonNull(table.maxFutureSkewNanos());
         if (!consumedElsewhere && canExtendLast(recorded, request, nowNanos + skewNanos)) {
-            long startOffset = recorded.bounds().getLast().offsets().start();
+            long startOffset = recorded.listLastTwo().getLast().offsets().start();
             return List.of(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
         }
         ArrivalBound added = consumedElsewhere
                 ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
                 : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
-        return tryMergeLastTwo(recorded.bounds(), request.sincePreviousBound(), nowNanos, skewNanos)
+        int maxCount = ArrivalBounds.computeMaxCount(catalog.getStream(table.name()).partitionCount());
+        return tryMergeLastTwo(recorded.listLastTwo(), request.sincePreviousBound(), nowNanos, skewNanos)
                 .map(merged -> List.of(merged, added))
-                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition))
+                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition), maxCount)
                         ? List.of(added)
                         : List.of());
     }
@@ -145,9 +146,9 @@ public final class ArrivalRecorder {
      * producer that stays 50 minutes ahead thus needs a new bound only every 49 minutes.
      */
     private static boolean canExtendLast(ArrivalBounds recorded, BoundRequest request, long limitNanos) {
-        return !recorded.bounds().isEmpty()
+        return !recorded.listLastTwo().isEmpty()
                 && request.sinceLastBound()
-                        .agreesWith(recorded.bounds().getLast().offsets().start(), limitNanos);
+                        .agreesWith(recorded.listLastTwo().getLast().offsets().start(), limitNanos);
     }
 
     /** Returns the lowest offset of {@code partition} that a recovery would read. */

@@ -150,7 +150,7 @@ public final class FutureRecordMonitor {
         if (latest == null
                 || !latest.table().equals(stream.table())
                 || !latest.topicId().equals(stream.topicId())
-                || latest.getArrivalBounds(partition).bounds().size() >= ArrivalBounds.MAX_COUNT / 2) {
+                || latest.getArrivalBounds(partition).countBounds() >= ArrivalBounds.computeMaxCount(latest.partitionCount()) / 2) {
             return Long.MAX_VALUE;
         }
         ReadFrontier frontier = ReadFrontier.of(catalog, table, partition);

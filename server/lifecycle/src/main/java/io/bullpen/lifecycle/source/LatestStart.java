@@ -60,9 +60,10 @@ public final class LatestStart {
 
     /** Returns true if {@code latest} has a new arrival bound that can reject a record that the scans have accepted. */
     public boolean isOutdatedBy(Catalog latest) {
-        Set<ArrivalBound> known = Set.copyOf(catalog.getStream(table.name()).arrivalBounds());
-        return latest.getStream(table.name()).arrivalBounds().stream()
-                .filter(bound -> bound.timeNanos() < nowNanos && !known.contains(bound))
+        StreamEntry known = catalog.getStream(table.name());
+        return latest.getStream(table.name()).boundsByPartition().values().stream()
+                .flatMap(bounds -> bounds.streamBoundsAddedSince(known.getArrivalBounds(bounds.partition())))
+                .filter(bound -> bound.timeNanos() < nowNanos)
                 .anyMatch(bound -> tail.hasAcceptedBeyond(bound) || earlier.hasAcceptedBeyond(bound));
     }
 

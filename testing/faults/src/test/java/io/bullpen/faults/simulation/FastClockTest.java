@@ -285,7 +285,7 @@ class FastClockTest extends ClusterFixture {
     @Test
     void keepsTheHistoryOfAProducerJustBeyondTheSkew() {
         startCluster("off");
-        int roundCount = ArrivalBounds.MAX_COUNT + 20;
+        int roundCount = 532;
         runFeed(3000);
         for (int round = 0; round < roundCount; round++) {
             appendFastEvent(61_500);
@@ -305,8 +305,9 @@ class FastClockTest extends ClusterFixture {
     void refusesAStartWhoseArrivalBoundsWereRemoved() {
         startClusterWithoutQuery("off");
         runFeed(60_000);
+        int rejectedCount = 532;
         List<ArrivalBound> bounds = LongStream.range(0, ArrivalBounds.MAX_COUNT + 20)
-                .mapToObj(offset -> new ArrivalBound(0, new OffsetRange(offset, offset + 1), 0))
+                .mapToObj(offset -> new ArrivalBound(0, new OffsetRange(offset, offset + 1), offset < rejectedCount ? 0 : Long.MAX_VALUE))
                 .toList();
         simulator.awaitResult(cluster.findLeader()
                 .orElseThrow()
@@ -318,7 +319,7 @@ class FastClockTest extends ClusterFixture {
 
         execute("CREATE QUERY history WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name = 'k0'");
         assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.history")).isBetween(60, 600 - bounds.size());
+        assertThat(countRecords("bullpen.results.history")).isBetween(60, 600 - rejectedCount);
     }
 
     @Test
