@@ -1,5 +1,11 @@
 package io.bullpen.cluster.source;
 
+import java.util.concurrent.Executor;
+import java.util.HashMap;
+import java.util.SortedMap;
+import io.bullpen.catalog.SourcePoint;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -25,143 +31,209 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Records an {@link ArrivalBound} for a record that is dated in the future and that no reader reaches, because its table has no
- * query or its readers are behind. Once its time has passed, nothing would show that it was early. The log's timestamp index finds
- * such records without a fetch.
+ * running query or its readers are behind. Once its time has passed, nothing would show that it was early.
  */
 public final class FutureRecordMonitor {
     private static final int POLL_MILLIS = 2000;
-
-    /**
-     * The index returns only the first record from a time on, which may have a bound. A second search this much later finds the
-     * unbounded records of a producer that stays ahead, before the clock comes too near to them.
-     */
-    private static final int LOOKAHEAD_MILLIS = 10_000;
+    private static final int MAX_PENDING_COUNT = 256;
 
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
+    private final Executor scanThread;
+    private final Map<String, StreamMonitor> monitorsByTable = new HashMap<>();
 
-    public FutureRecordMonitor(ClusterControl control, LogService log, Scope term) {
+    /** The record at {@code futureOffset} needs a bound, and all below {@code endOffset} existed at {@code timeNanos}. */
+    private record Observation(long futureOffset, long endOffset, long timeNanos) {}
+
+    public FutureRecordMonitor(ClusterControl control, LogService log, Scope term, Executor scanThread) {
         this.control = control;
         this.log = log;
         this.term = term;
+        this.scanThread = scanThread;
     }
 
     public void start() {
         term.repeatForEach(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
-                () -> control.getCatalog().streams().keySet(),
-                table -> checkStream(control.getCatalog().getStream(table)));
+                () -> {
+                    monitorsByTable.values().removeIf(monitor -> !monitor.isCurrent(control.getCatalog()));
+                    return control.getCatalog().streams().keySet();
+                },
+                table -> monitorsByTable
+                        .computeIfAbsent(table, _ -> new StreamMonitor(control.getCatalog().getStream(table)))
+                        .checkStream());
     }
 
-    private CompletableFuture<?> checkStream(StreamEntry stream) {
-        Long skewNanos = stream.table().maxFutureSkewNanos();
-        if (skewNanos == null || control.findWorkerClockNanos().isEmpty()) {
-            return CompletableFuture.allOf();
+    private static SourcePoint toPoint(TaskStatus.PartitionStatus reader) {
+        return new SourcePoint(reader.partition(), reader.nextOffset(), reader.watermarkNanos());
+    }
+
+    private final class StreamMonitor {
+        private final StreamEntry stream;
+        private final String table;
+        private final FutureRecordSearch search;
+        private final SortedMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
+
+        StreamMonitor(StreamEntry stream) {
+            this.stream = stream;
+            table = stream.table().name();
+            search = new FutureRecordSearch(log, scanThread, stream);
         }
-        String topic = stream.table().topic();
-        long limitMillis = TimeUnit.NANOSECONDS.toMillis(control.raiseToWorkerClock(term.getEpochNanos()))
-                + TimeUnit.NANOSECONDS.toMillis(skewNanos);
-        return log.findAvailableOffsets(topic, limitMillis + 1)
-                .thenCompose(first -> first.values().stream().allMatch(offset -> offset == Long.MAX_VALUE)
-                        ? CompletableFuture.allOf()
-                        : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
-                                .thenComposeAsync(second -> boundIfUnread(stream, List.of(first, second)), term));
-    }
 
-    /** Waits first, because a reader that keeps up requests a bound itself, which can extend the previous one. */
-    private CompletableFuture<Void> boundIfUnread(StreamEntry stream, List<Map<Integer, Long>> searches) {
-        CompletableFuture<Void> delay = new CompletableFuture<>();
-        term.schedule(POLL_MILLIS, () -> delay.complete(null));
-        return delay.thenCompose(_ -> {
-            List<Integer> partitions = listUnreadPartitions(stream, searches);
-            return partitions.isEmpty()
-                    ? CompletableFuture.allOf()
-                    : log.describeTopic(stream.table().topic())
-                            .thenCompose(found -> found.filter(topic -> !topic.logAppendTime()
-                                                    && topic.id().equals(stream.topicId()))
-                                            .isPresent()
-                                    ? CompletableFuture.allOf(recordBounds(stream, partitions))
-                                    : CompletableFuture.allOf());
-        });
-    }
-
-    private List<Integer> listUnreadPartitions(StreamEntry stream, List<Map<Integer, Long>> searches) {
-        Catalog catalog = control.getCatalog();
-        ClusterStatus status = control.getStatus();
-        String table = stream.table().name();
-        if (!catalog.listDataflows(table).stream()
-                .allMatch(dataflow -> status.isRunning(dataflow) || isUnstarted(dataflow))) {
-            return List.of();
+        boolean isCurrent(Catalog catalog) {
+            StreamEntry latest = catalog.streams().get(table);
+            return latest != null && latest.table().equals(stream.table()) && latest.topicId().equals(stream.topicId());
         }
-        List<TaskStatus.PartitionStatus> readers = catalog.listDataflows(table).stream()
-                .flatMap(dataflow -> status.listPartitions(dataflow, table).stream())
-                .toList();
-        return searches.stream()
-                .flatMap(search -> search.entrySet().stream())
-                .filter(found -> found.getValue() != Long.MAX_VALUE && found.getKey() < stream.partitionCount())
-                .filter(found -> found.getValue() >= findUnreadOffset(catalog, stream, found.getKey(), readers))
-                .map(Map.Entry::getKey)
-                .distinct()
-                .sorted()
-                .toList();
-    }
 
-    /** Returns true if {@code dataflow} has neither a task nor a result, so that a bound can change nothing that it has done. */
-    private static boolean isUnstarted(DataflowEntry dataflow) {
-        Generation generation = dataflow.generation();
-        return generation == null
-                || (generation.active()
-                        && generation.tasks().isEmpty()
-                        && dataflow.computeEarliestCutNanos() <= dataflow.startNanos());
-    }
+        /** While readers run, an observation waits for the next poll: one that keeps up requests a bound that can extend the last. */
+        CompletableFuture<?> checkStream() {
+            Long skewNanos = stream.table().maxFutureSkewNanos();
+            if (skewNanos == null || control.findWorkerClockNanos().isEmpty()) {
+                return CompletableFuture.allOf();
+            }
+            return hasReaders()
+                    ? recordPending().thenComposeAsync(_ -> observeRecords(skewNanos), term)
+                    : observeRecords(skewNanos).thenComposeAsync(_ -> recordPending(), term);
+        }
 
-    /** Lists the offsets first, so that they exist at every time that is read under the hold. */
-    private CompletableFuture<Catalog> recordBounds(StreamEntry stream, List<Integer> partitions) {
-        String table = stream.table().name();
-        List<NodeMessage.HoldReply> replies = new ArrayList<>();
-        ClusterControl.Hold hold = new ClusterControl.Hold.Readers(table, replies::add);
-        return log.listOffsets(stream.table().topic())
-                .thenCompose(offsets -> control.updateCatalog(hold, (catalog, _) -> {
-                    List<TaskStatus.PartitionStatus> readers = ArrivalRecorder.listHeldReaders(replies, catalog, table);
-                    OptionalLong workerNanos = control.findWorkerClockNanos();
-                    List<ArrivalBound> bounds = new ArrayList<>();
-                    for (int partition : partitions) {
-                        long startOffset = findUnreadOffset(catalog, stream, partition, readers);
-                        long endOffset = offsets.get(partition).end();
-                        if (startOffset < endOffset && workerNanos.isPresent()) {
-                            long nowNanos = Math.max(term.getEpochNanos(), workerNanos.getAsLong());
-                            bounds.add(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
-                        }
+        private CompletableFuture<Void> observeRecords(long skewNanos) {
+            long limitMillis = TimeUnit.NANOSECONDS.toMillis(control.raiseToWorkerClock(term.getEpochNanos()))
+                    + TimeUnit.NANOSECONDS.toMillis(skewNanos);
+            Catalog catalog = control.getCatalog();
+            ClusterStatus status = control.getStatus();
+            return search.findOffsets(limitMillis, partition -> findScanStart(catalog, status, partition))
+                    .thenCompose(found -> found.isEmpty()
+                            ? CompletableFuture.allOf()
+                            : log.listAvailableOffsets(stream.table().topic())
+                                    .thenAcceptAsync(retained -> addObservations(found, retained), term));
+        }
+
+        /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
+        private long findScanStart(Catalog catalog, ClusterStatus status, int partition) {
+            return hasCapacity(catalog, partition, 4) ? findReadOffset(catalog, partition, listReaders(catalog, status)) : Long.MAX_VALUE;
+        }
+
+        private void addObservations(Map<Integer, Long> futureOffsets, Map<Integer, OffsetRange> retained) {
+            long nowNanos = control.raiseToWorkerClock(term.getEpochNanos());
+            futureOffsets.forEach((partition, offset) -> {
+                OffsetRange range = retained.get(partition);
+                List<Observation> pending = pendingByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+                if (range != null && offset < range.end() && pending.size() < MAX_PENDING_COUNT) {
+                    pending.add(new Observation(offset, range.end(), nowNanos));
+                }
+            });
+        }
+
+        /** Keeps the observations during a recovery, in which the readers cannot be held. */
+        private CompletableFuture<Void> recordPending() {
+            Catalog catalog = control.getCatalog();
+            if (pendingByPartition.isEmpty() || !isCurrent(catalog)) {
+                return CompletableFuture.allOf();
+            }
+            ClusterStatus status = control.getStatus();
+            List<SourcePoint> readers = listReaders(catalog, status);
+            pendingByPartition.keySet().removeIf(partition -> !hasCapacity(catalog, partition, 2));
+            pendingByPartition.forEach((partition, pending) -> {
+                long readOffset = findReadOffset(catalog, partition, readers);
+                pending.removeIf(observation -> observation.futureOffset() < readOffset);
+            });
+            pendingByPartition.values().removeIf(List::isEmpty);
+            boolean hasReaders = hasReaders();
+            if (pendingByPartition.keySet().stream()
+                            .allMatch(partition -> hasReaders && findUnreadOffset(catalog, partition, readers) == Long.MAX_VALUE)
+                    || !catalog.listDataflows(table).stream()
+                            .allMatch(dataflow -> status.isRunning(dataflow) || dataflow.isStopped() || dataflow.generation() == null)) {
+                return CompletableFuture.allOf();
+            }
+            return log.describeTopic(stream.table().topic())
+                    .thenComposeAsync(
+                            found -> found.filter(topic -> !topic.logAppendTime() && topic.id().equals(stream.topicId())).isPresent()
+                                    ? CompletableFuture.allOf(scanFrontiers(catalog, hasReaders).thenCompose(this::recordBounds))
+                                    : CompletableFuture.allOf(),
+                            term)
+                    .thenRunAsync(pendingByPartition::clear, term);
+        }
+
+        private CompletableFuture<List<SourcePoint>> scanFrontiers(Catalog catalog, boolean hasReaders) {
+            List<SourcePoint> points = new ArrayList<>();
+            CompletableFuture<?> scans = CompletableFuture.allOf();
+            if (!hasReaders) {
+                for (Map.Entry<Integer, List<Observation>> pending : pendingByPartition.entrySet()) {
+                    var scan = new FrontierScan(log, scanThread, catalog, table, pending.getKey());
+                    long endOffset = pending.getValue().getLast().endOffset();
+                    scans = scans.thenCompose(_ -> scan.findPoint(endOffset)).thenAccept(points::add);
+                }
+            }
+            return scans.thenApply(_ -> points);
+        }
+
+        private CompletableFuture<Catalog> recordBounds(List<SourcePoint> scannedPoints) {
+            List<NodeMessage.HoldReply> replies = new ArrayList<>();
+            return control.updateCatalog(new ClusterControl.Hold.Readers(table, replies::add), (catalog, _) -> {
+                List<SourcePoint> points = Stream.concat(
+                                scannedPoints.stream(),
+                                ArrivalRecorder.listHeldReaders(replies, catalog, table).stream().map(FutureRecordMonitor::toPoint))
+                        .toList();
+                List<ArrivalBound> bounds = isCurrent(catalog) ? createBounds(catalog, points) : List.of();
+                return CompletableFuture.completedFuture(
+                        bounds.isEmpty() ? List.of() : List.of(new CatalogChange.AddArrivalBounds(table, bounds)));
+            });
+        }
+
+        private List<ArrivalBound> createBounds(Catalog catalog, List<SourcePoint> points) {
+            List<ArrivalBound> bounds = new ArrayList<>();
+            pendingByPartition.forEach((partition, pending) -> {
+                long startOffset = findUnreadOffset(catalog, partition, points);
+                for (Observation observation : pending) {
+                    if (observation.futureOffset() >= startOffset) {
+                        bounds.add(new ArrivalBound(
+                                partition, new OffsetRange(startOffset, observation.endOffset()), observation.timeNanos()));
+                        startOffset = observation.endOffset();
                     }
-                    return CompletableFuture.completedFuture(
-                            bounds.isEmpty() ? List.of() : List.of(new CatalogChange.AddArrivalBounds(table, bounds)));
-                }));
-    }
+                }
+            });
+            return bounds;
+        }
 
-    /**
-     * Returns the offset from which no reader of any generation has consumed a record, or {@code Long.MAX_VALUE} if no bound may be
-     * added. Bounds that no reader has passed cannot be merged, so they leave half of the limit free.
-     */
-    private static long findUnreadOffset(
-            Catalog catalog, StreamEntry stream, int partition, List<TaskStatus.PartitionStatus> readers) {
-        String table = stream.table().name();
-        StreamEntry latest = catalog.streams().get(table);
-        if (latest == null
-                || !latest.table().equals(stream.table())
-                || !latest.topicId().equals(stream.topicId())
-                || latest.getArrivalBounds(partition).countBounds() >= ArrivalBounds.computeMaxCount(latest.partitionCount()) / 2) {
-            return Long.MAX_VALUE;
+        private boolean hasReaders() {
+            return control.getCatalog().listDataflows(table).stream().anyMatch(control.getStatus()::isRunning);
         }
-        ReadFrontier frontier = ReadFrontier.of(catalog, table, partition);
-        if (catalog.listDataflows(table).stream().allMatch(FutureRecordMonitor::isUnstarted)) {
-            return frontier.offset();
+
+        private List<SourcePoint> listReaders(Catalog catalog, ClusterStatus status) {
+            return catalog.listDataflows(table).stream()
+                    .flatMap(dataflow -> status.listPartitions(dataflow, table).stream())
+                    .map(FutureRecordMonitor::toPoint)
+                    .toList();
         }
-        return readers.stream()
-                .filter(reader -> reader.partition() == partition)
-                .max(Comparator.comparingLong(TaskStatus.PartitionStatus::nextOffset))
-                .filter(reader -> !frontier.hasPassed(frontier.offset(), reader.watermarkNanos()))
-                .map(reader -> Math.max(frontier.offset(), reader.nextOffset()))
-                .orElse(Long.MAX_VALUE);
+
+        /** Bounds that no reader has passed cannot be merged, so they use only the limit divided by {@code limitDivisor}. */
+        private boolean hasCapacity(Catalog catalog, int partition, int limitDivisor) {
+            StreamEntry latest = catalog.getStream(table);
+            return partition < latest.partitionCount()
+                    && latest.getArrivalBounds(partition).countBounds() < ArrivalBounds.computeMaxCount(latest.partitionCount()) / limitDivisor;
+        }
+
+        /** Returns the highest offset that the catalog or {@code points} show as read or bounded. */
+        private long findReadOffset(Catalog catalog, int partition, List<SourcePoint> points) {
+            return points.stream()
+                    .filter(point -> point.partition() == partition)
+                    .mapToLong(SourcePoint::offset)
+                    .reduce(ReadFrontier.of(catalog, table, partition).offset(), Math::max);
+        }
+
+        /**
+         * Returns the offset from which neither a current reader nor committed output depends on a record, or {@code Long.MAX_VALUE}
+         * if none of {@code points} has reached the watermark of that output.
+         */
+        private long findUnreadOffset(Catalog catalog, int partition, List<SourcePoint> points) {
+            ReadFrontier frontier = ReadFrontier.of(catalog, table, partition);
+            return points.stream()
+                    .filter(point -> point.partition() == partition)
+                    .max(Comparator.comparingLong(SourcePoint::offset))
+                    .filter(point -> !frontier.hasPassed(frontier.offset(), point.watermarkNanos()))
+                    .map(point -> Math.max(frontier.offset(), point.offset()))
+                    .orElse(Long.MAX_VALUE);
+        }
     }
 }

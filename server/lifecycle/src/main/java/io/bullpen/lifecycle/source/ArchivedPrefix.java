@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.source;
 
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.source;
 
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;

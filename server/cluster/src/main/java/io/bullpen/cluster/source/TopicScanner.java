@@ -1,4 +1,4 @@
-package io.bullpen.lifecycle.source;
+package io.bullpen.cluster.source;
 
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Vector;
@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Classifies the records in one offset range of each partition of a stream, with one fetch for all partitions. */
-final class TopicScanner {
+public final class TopicScanner {
     private static final int PARTITION_FETCH_BYTES = 256 << 10;
     private static final int FETCH_WAIT_MILLIS = 100;
     /** An open transaction hides the records after its first, and a statement waits only briefly for it. */
@@ -43,7 +43,7 @@ final class TopicScanner {
 
     /** Receives the records of each partition in offset order. {@code classifier} holds the details of the record. */
     @FunctionalInterface
-    interface Visitor {
+    public interface Visitor {
         void visitRecord(int partition, RecordCursor record, RecordClassifier.Kind kind, RecordClassifier classifier);
     }
 
@@ -65,20 +65,20 @@ final class TopicScanner {
         this.columns = columns;
     }
 
-    static Vector[] createColumns(StreamEntry stream) {
+    public static Vector[] createColumns(StreamEntry stream) {
         return stream.table().columns().stream()
                 .map(column -> new Vector(column.type()))
                 .toArray(Vector[]::new);
     }
 
     /** Returns the offset reached in each partition, which is below the range's end after an open transaction. */
-    static CompletableFuture<List<Long>> scanRanges(
+    public static CompletableFuture<List<Long>> scanRanges(
             LogService log, Executor executor, StreamEntry stream, List<OffsetRange> ranges, Visitor visitor) {
         return scanRanges(log, executor, stream, ranges, createColumns(stream), visitor);
     }
 
     /** Scans likewise, and decodes each record into row 0 of {@code columns} before it is visited. */
-    static CompletableFuture<List<Long>> scanRanges(
+    public static CompletableFuture<List<Long>> scanRanges(
             LogService log,
             Executor executor,
             StreamEntry stream,
@@ -91,7 +91,7 @@ final class TopicScanner {
     }
 
     /** Scans likewise through {@code reader}, and closes it. */
-    static CompletableFuture<List<Long>> scanRanges(
+    public static CompletableFuture<List<Long>> scanRanges(
             LogService log,
             LogReader reader,
             Executor executor,

@@ -1,0 +1,79 @@
+package io.bullpen.cluster.source;
+
+import java.util.ArrayList;
+import io.bullpen.catalog.Catalog;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.List;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+/**
+ * Finds the offset of one partition from which no committed output depends on a record, while no reader can report it. A failed
+ * reader may have consumed records beyond its committed offset, and only their watermark shows which.
+ */
+final class FrontierScan {
+    private static final int OFFSETS_PER_SCAN = 1 << 14;
+
+    private final LogService log;
+    private final Executor executor;
+    private final StreamEntry stream;
+    private final int partition;
+    private final long releasedNanos;
+    private final PartitionWatermark watermark;
+    private long nextOffset;
+
+    FrontierScan(LogService log, Executor executor, Catalog catalog, String table, int partition) {
+        this.log = log;
+        this.executor = executor;
+        this.partition = partition;
+        stream = catalog.getStream(table);
+        releasedNanos = ReadFrontier.of(catalog, table, partition).releasedNanos();
+        SourcePoint start = catalog.listDataflows(table).stream()
+                .map(dataflow -> SourcePoint.selectPoint(
+                        dataflow.proposeGeneration().recovery().checkpoint().replayPoints(),
+                        dataflow.getInput(table).toPartitionId(partition)))
+                .max(Comparator.comparingLong(SourcePoint::offset))
+                .orElse(new SourcePoint(partition, 0, Long.MIN_VALUE));
+        nextOffset = start.offset();
+        watermark = new PartitionWatermark(stream.table(), partition, start.watermarkNanos());
+        watermark.setCatalog(catalog);
+        // The catalog decides every record below the frontier, so the clock has no effect.
+        watermark.setClock(0);
+    }
+
+    /** Returns the first point whose watermark reaches {@link ReadFrontier#releasedNanos}, or the last one up to {@code endOffset}. */
+    CompletableFuture<SourcePoint> findPoint(long endOffset) {
+        long startOffset = nextOffset;
+        watermark.applyAdvances(startOffset);
+        if (watermark.getNanos() >= releasedNanos || startOffset >= endOffset) {
+            return CompletableFuture.completedFuture(new SourcePoint(partition, startOffset, watermark.getNanos()));
+        }
+        List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(partition, new OffsetRange(0, 0)));
+        ranges.add(new OffsetRange(startOffset, Math.min(endOffset, startOffset + OFFSETS_PER_SCAN)));
+        TopicScanner.Visitor visitor = (_, record, kind, classifier) -> {
+            if (tryAdvanceTo(record.getOffset())) {
+                var _ = watermark.applyRecord(kind, record, classifier);
+                nextOffset++;
+            }
+        };
+        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenCompose(reachedOffsets -> {
+            long reachedOffset = reachedOffsets.get(partition);
+            return findPoint(tryAdvanceTo(reachedOffset) && reachedOffset > startOffset ? endOffset : startOffset);
+        });
+    }
+
+    /** Returns false if the watermark reaches {@code releasedNanos} before the record at {@code offset}. */
+    private boolean tryAdvanceTo(long offset) {
+        if (watermark.getNanos() < releasedNanos) {
+            nextOffset = offset;
+            watermark.applyAdvances(offset);
+        }
+        return watermark.getNanos() < releasedNanos;
+    }
+}
