@@ -26,7 +26,7 @@ final class ArrivalCheck {
     private final int partition;
     private final long maxSkewNanos;
     private Catalog catalog = Catalog.EMPTY;
-    private ArrivalBounds bounds = new ArrivalBounds(List.of());
+    private ArrivalBounds bounds;
     private @Nullable ReadFrontier frontier;
     private long clockNanos;
 
@@ -45,6 +45,7 @@ final class ArrivalCheck {
     ArrivalCheck(StreamTable table, int partition) {
         this.table = table.name();
         this.partition = partition;
+        bounds = new ArrivalBounds(partition, 0, List.of());
         maxSkewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), Long.MAX_VALUE);
     }
 
