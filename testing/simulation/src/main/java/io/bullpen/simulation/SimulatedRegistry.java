@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import java.util.concurrent.Executor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.environment.log.RegistryTransport;
@@ -26,6 +27,7 @@ public final class SimulatedRegistry implements RegistryTransport {
     private boolean reachable = true;
     private IntPredicate hidesId = _ -> false;
     private IntPredicate listsId = _ -> true;
+    private Executor responseExecutor = Runnable::run;
 
     /** Answers as a lagging replica does to each request for an ID for which {@code predicate} is then true. */
     public synchronized void hideIds(IntPredicate predicate) {
@@ -35,6 +37,11 @@ public final class SimulatedRegistry implements RegistryTransport {
     /** Limits the list of schemas to the IDs for which {@code predicate} is true, as access rules can. */
     public synchronized void filterListing(IntPredicate predicate) {
         listsId = predicate;
+    }
+
+    /** Completes the responses on {@code executor}, which can delay them. */
+    public synchronized void setResponseExecutor(Executor executor) {
+        responseExecutor = executor;
     }
 
     public synchronized void setReachable(boolean reachable) {
@@ -54,7 +61,8 @@ public final class SimulatedRegistry implements RegistryTransport {
             if (!reachable) {
                 throw new ConnectException("Connection refused");
             }
-            return CompletableFuture.completedFuture(answerRequest(request));
+            Response response = answerRequest(request);
+return CompletableFuture.supplyAsync(() -> response, responseExecutor);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -157,6 +157,32 @@ class SchemaEvolutionTest extends ClusterFixture {
         assertFewerRequestsThanUnframedRecords();
     }
 
+    @Test
+    @ExpectedFailure(bug = "K29", message = "rejected records")
+    void keepsUpWithEverNewSchemaIdsWithoutAListing() {
+        registry.filterListing(_ -> false);
+        assertRejectionsKeepUpWithASlowRegistry();
+    }
+
+    @Test
+    void keepsUpWithEverNewSchemaIdsWithAListing() {
+        assertRejectionsKeepUpWithASlowRegistry();
+    }
+
+    private void assertRejectionsKeepUpWithASlowRegistry() {
+        registry.setResponseExecutor(response -> simulator.schedule(50, response));
+        int recordCount = 0;
+        for (int batch = 0; batch < 100; batch++) {
+            for (int index = 0; index < 100; index++) {
+                appendRecord(0, 0x0e000000 + recordCount++, 5L);
+            }
+            runFeed(200, firstId, null);
+        }
+        runFeed(5000, firstId, null);
+
+        assertThat(countRecords("bullpen.rejected.events")).as("rejected records").isEqualTo(recordCount);
+    }
+
     private void assertFewerRequestsThanUnframedRecords() {
         List<Integer> requestedIds = new ArrayList<>();
         registry.hideIds(requestedIds::add);
