@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -196,6 +197,26 @@ class CompleteAnswersTest extends SessionFixture {
             assertThatThrownBy(() -> queryRows(statement + range)).hasMessageContaining("resumed after a gap");
         }
         assertThat(queryRows("SELECT ts FROM trades WHERE ts > '2027-01-09'")).isEmpty();
+    }
+
+    @Test
+    void previewsUnframedRecordsWithoutARegistryRequestForEach() throws InterruptedException {
+        topics.ensureTopic("quotes", 1);
+        topics.getRegistry().registerSchema("quotes-value", """
+                {"type":"record","name":"T","fields":[{"name":"symbol","type":"string"},
+                 {"name":"ts","type":{"type":"long","logicalType":"timestamp-millis"}}]}""");
+        execute(CREATE_TRADES
+                .replace("trades", "quotes")
+                .replace("'json'", "'avro-confluent', 'schema-registry-url' = 'http://localhost'"));
+        for (int index = 0; index < 1000; index++) {
+            appendValue("quotes", 0, "\0\16\0%c%c".formatted(index / 100, index % 100));
+        }
+        appendValue("quotes", 0, "\0\0\0\0\1\2A\2");
+        List<Integer> requestedIds = new ArrayList<>();
+        topics.getRegistry().hideIds(id -> requestedIds.add(id) && id > 1);
+
+        assertThat(queryRows("SELECT symbol FROM quotes LIMIT 10")).containsExactly("A");
+        assertThat(requestedIds.size()).as("registry requests").isLessThan(100);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
@@ -199,12 +201,13 @@ final class PreviewSource implements AutoCloseable {
         RecordClassifier.Kind kind =
                 classifier.classifyRecord(partition, record, stagedChunk.beginStaging(stagedChunk), 0);
         if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
-            SchemaHistory found = lookUpSchema(partition, record);
+            SortedSet<Integer> ids = collectUnknownSchemaIds(partition, record);
+            SchemaHistory found = lookUpSchemas(partition, ids);
             // All records precede the statement, so one delay covers the lag of a registry's replica for all of them.
             if (!found.missingSchemas().isEmpty() && !hasAwaitedRegistry) {
                 Thread.sleep(SchemaRecorder.CONFIRMATION_MILLIS);
                 hasAwaitedRegistry = true;
-                found = lookUpSchema(partition, record);
+                found = lookUpSchemas(partition, ids);
             }
             classifier.setHistory(classifier.getHistory().plus(found));
             return classifyRecord(partition, record);
@@ -212,13 +215,26 @@ final class PreviewSource implements AutoCloseable {
         return kind;
     }
 
-    private SchemaHistory lookUpSchema(int partition, RecordCursor record) throws InterruptedException {
+    private SchemaHistory lookUpSchemas(int partition, SortedSet<Integer> ids) throws InterruptedException {
         RegistryClient registry = new RegistryClient(
                 input.topic().log().getRegistryTransport(),
                 input.table(),
                 input.table().format());
-        return Topic.awaitResponse(
-                registry.resolveSchemas(List.of(RecordClassifier.readSchemaId(record)), partition, Long.MAX_VALUE));
+        return Topic.awaitResponse(registry.resolveSchemas(classifier.getHistory(), ids, partition, ranges.get(partition).end()));
+    }
+
+    /** Returns the unknown schema IDs of {@code record} and some successors. It fetches them again, because a cursor cannot rewind. */
+    private SortedSet<Integer> collectUnknownSchemaIds(int partition, RecordCursor record) throws InterruptedException {
+        SortedSet<Integer> ids = new TreeSet<>(List.of(RecordClassifier.readSchemaId(record)));
+        try (TopicReader successors = new TopicReader(input.topic(), ranges)) {
+            successors.seekPartition(partition, record.getOffset());
+            successors.fetchRecords(index -> index == partition);
+            RecordCursor cursor = successors.readRecord();
+            if (cursor != null) {
+                ids.addAll(classifier.collectUnknownSchemaIds(partition, cursor).ids());
+            }
+        }
+        return ids;
     }
 
     private void addRows(int partition, RecordCursor record) {
