@@ -28,3 +28,5 @@ and if the 16 lowest other IDs do not exist (`rejectsNoRecordWhoseSchemaAListing
 A registry without a listing, such as the script's, is as slow as before. Its answer about one ID says nothing about another, so each skipped request could reject a valid record.
 
 At load averages of 21 to 28 on 8 cores, the unchanged script still failed, with 2,560 of 5,000 records rejected after 30 s. A copy whose registry lists its schemas rejected 100,000 within its 20 s, and ended with a latency of 0.8 s.
+
+[K29](K29-ever-new-schema-ids.md) shows why that case has no fix.

@@ -1,7 +1,7 @@
 # K20: A record that was dated in the future makes others late if it is first read after that time
 
 - State: partly fixed
-- Test: `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists`
+- Test: `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateWhileTheWorkersOfATableAreDown`, `boundsAFutureRecordThatFollowsOneWithALaterTimestamp`, `boundsARecordJustBeyondTheSkewBeforeTheFirstQuery`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists`
 - Found by: reading the code
 
 Only a reader could ask for an arrival bound. `FutureRecordMonitor` now searches each stream's timestamp index for a record beyond the skew, and bounds it if no reader has reached it 2 s later.
@@ -13,5 +13,14 @@ The cost: one search of the index per table every 2 s. On real processes, a firs
 No fix is possible for a record whose time passes before its table exists, or while no node runs. On a `CreateTime` topic, Kafka stores no time of arrival. The log is then the same as if that record
 had been punctual and its successors late, and those must go to the late topic.
 
-Two further cases remain. While a table's workers are down, nothing shows how far they had read, so no bound is safe. And the index returns only the first match, so a record that is dated even
-later hides its unread successors from the search. The late records are in the side output, and `LogAppendTime` prevents every case.
+Three further cases are fixed, and their tests failed before:
+
+- **The workers are down.** Nothing showed how far they had read. `FrontierScan` now replays the watermark from the last checkpoint until it reaches the committed output, and the bound starts there.
+- **A later-dated record hides its successors,** because the index returns only the first match. `FutureRecordSearch` now fetches the unread ones, at most 4 MiB per table and search, and bounds the rest unread.
+- **A record 2.5 to 4 s beyond the skew.** The bound had the time of its recording, 2 s after the search, and searches paused meanwhile. It now has the time and the end offset of the search, and waits only if readers run.
+
+These remain. The late records are in the side output, and `LogAppendTime` prevents every case.
+
+- A record that comes within the skew before the next search, at most 2 s later. Every polling interval leaves such a margin.
+- A leader that has never heard from a worker has one clock, and cannot tell a fast producer from its own slow clock ([K20a](K20a-slow-coordinator-bounds-first-query.md)).
+- The search uses at most half of the limit of K9, which lasts 4.5 hours at one bound per search. It fetches successors only within the first quarter, and not under an exceeded quota.

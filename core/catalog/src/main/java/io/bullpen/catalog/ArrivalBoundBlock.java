@@ -1,15 +1,16 @@
 package io.bullpen.catalog;
 
-import java.util.ArrayList;
-import java.util.Base64;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import java.util.Collection;
-import java.util.stream.Gatherers;
-import java.util.List;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.data.Stored;
+import io.bullpen.environment.log.OffsetRange;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Gatherers;
+
 /**
  * Consecutive arrival bounds of one partition, delta-encoded.
  *
@@ -58,6 +59,8 @@ public record ArrivalBoundBlock(
             timeNanos = bound.timeNanos();
         }
         return new ArrivalBoundBlock(
-                maxOffset, bounds.size(), Base64.getEncoder().encodeToString(target.toSlice().copyBytes()));
+                maxOffset,
+                bounds.size(),
+                Base64.getEncoder().encodeToString(target.toSlice().copyBytes()));
     }
 }

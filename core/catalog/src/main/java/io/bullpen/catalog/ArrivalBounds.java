@@ -1,11 +1,10 @@
 package io.bullpen.catalog;
 
-import java.util.Set;
 import io.bullpen.data.Stored;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -44,7 +43,8 @@ public record ArrivalBounds(
 
     /** One of {@code added} replaces the bounds that start within its offsets. Beyond {@code maxCount}, the oldest are evicted. */
     ArrivalBounds addBounds(List<ArrivalBound> added, int maxCount) {
-        long minOffset = added.stream().mapToLong(bound -> bound.offsets().start()).min().orElseThrow();
+        long minOffset =
+                added.stream().mapToLong(bound -> bound.offsets().start()).min().orElseThrow();
         int keptCount = Math.max(0, Math.min(findBlockIndex(minOffset), blocks.size() - 1));
         NavigableMap<Long, ArrivalBound> byOffset = new TreeMap<>();
         Stream.concat(streamBounds(keptCount), added.stream()).forEachOrdered(bound -> {
@@ -104,24 +104,36 @@ public record ArrivalBounds(
     public Optional<ArrivalBound> findBoundFrom(long offset) {
         return offset >= getEndOffset()
                 ? Optional.empty()
-                : streamBounds(findBlockIndex(offset)).filter(bound -> bound.offsets().end() > offset).findFirst();
+                : streamBounds(findBlockIndex(offset))
+                        .filter(bound -> bound.offsets().end() > offset)
+                        .findFirst();
     }
 
     Stream<ArrivalBound> streamBounds(int firstBlockIndex) {
-        return blocks.subList(firstBlockIndex, blocks.size()).stream().flatMap(block -> block.decodeBounds(partition).stream());
+        return blocks.subList(firstBlockIndex, blocks.size()).stream()
+                .flatMap(block -> block.decodeBounds(partition).stream());
     }
 
     /** Returns the first offset of the last {@code boundCount} bounds. */
     private long findStartOfLast(int boundCount) {
-        return streamBounds(0).skip((long) countBounds() - boundCount).findFirst().orElseThrow().offsets().start();
+        return streamBounds(0)
+                .skip((long) countBounds() - boundCount)
+                .findFirst()
+                .orElseThrow()
+                .offsets()
+                .start();
     }
 
     /** Returns the index of the first block that ends above {@code offset}, or the number of blocks. */
     private int findBlockIndex(long offset) {
-        return (int) blocks.stream().takeWhile(block -> block.endOffset() <= offset).count();
+        return (int)
+                blocks.stream().takeWhile(block -> block.endOffset() <= offset).count();
     }
 
     private ArrivalBounds withBlocks(List<ArrivalBoundBlock> first, List<ArrivalBoundBlock> second) {
-        return new ArrivalBounds(partition, firstReplayableOffset, Stream.concat(first.stream(), second.stream()).toList());
+        return new ArrivalBounds(
+                partition,
+                firstReplayableOffset,
+                Stream.concat(first.stream(), second.stream()).toList());
     }
 }

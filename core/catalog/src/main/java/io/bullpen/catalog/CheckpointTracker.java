@@ -1,14 +1,15 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.ByteSlice;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.environment.Scope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Follows the checkpoints in the position topic, for a node that receives no reports of tasks. Unlike a recovery, it does not wait
  * for an open transaction, so its checkpoints are complete but may be outdated. It runs on the thread of its scope.
@@ -53,7 +54,8 @@ public final class CheckpointTracker {
         return log.listOffsets(partition.topic())
                 .thenComposeAsync(
                         offsets -> {
-                            long offset = Math.max(nextOffset, offsets.getFirst().start());
+                            long offset =
+                                    Math.max(nextOffset, offsets.getFirst().start());
                             return reader.fetch(List.of(new PartitionFetch(partition, null, offset, FETCH_BYTES)), 0);
                         },
                         scope)

@@ -1,6 +1,5 @@
 package io.bullpen.catalog;
 
-import java.util.stream.Collectors;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,7 +33,9 @@ public record StreamEntry(
         @Stored("committedSideOutputs") Map<Integer, List<OffsetRange>> committedSideOutputs,
         @Stored("marks") List<ReplayMark> marks,
         @Stored(value = "arrivalBounds", defaultJson = "[]") List<ArrivalBound> legacyBounds,
-@Stored(value = "boundsByPartition", defaultJson = "{}") Map<Integer, ArrivalBounds> boundsByPartition,
+
+        @Stored(value = "boundsByPartition", defaultJson = "{}")
+        Map<Integer, ArrivalBounds> boundsByPartition,
 
         @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
         SchemaHistory schemaHistory,
@@ -103,7 +105,9 @@ public record StreamEntry(
 
     /** Decodes all arrival bounds, ordered by partition and offset. */
     public List<ArrivalBound> arrivalBounds() {
-        return boundsByPartition.values().stream().flatMap(bounds -> bounds.streamBounds(0)).toList();
+        return boundsByPartition.values().stream()
+                .flatMap(bounds -> bounds.streamBounds(0))
+                .toList();
     }
 
     /** Returns the part of each partition's {@code retained} offsets for which no arrival bound has been removed. */
@@ -122,7 +126,8 @@ public record StreamEntry(
         int maxCount = ArrivalBounds.computeMaxCount(partitionCount);
         added.stream()
                 .collect(Collectors.groupingBy(ArrivalBound::partition))
-                .forEach((partition, bounds) -> all.put(partition, getArrivalBounds(partition).addBounds(bounds, maxCount)));
+                .forEach((partition, bounds) ->
+                        all.put(partition, getArrivalBounds(partition).addBounds(bounds, maxCount)));
         return copyWith(copy -> copy.boundsByPartition = all);
     }
 
@@ -198,7 +203,7 @@ public record StreamEntry(
                 copy.committedSideOutputs,
                 copy.marks,
                 List.of(),
-copy.boundsByPartition,
+                copy.boundsByPartition,
                 copy.schemaHistory,
                 copy.requiredWatermarks);
     }

@@ -1,17 +1,15 @@
 package io.bullpen.catalog;
 
-import java.util.ArrayList;
-import io.bullpen.catalog.ArrivalBound;
-import io.bullpen.catalog.ArrivalBounds;
-import io.bullpen.data.ByteSlice;
-import java.time.Duration;
-import io.bullpen.catalog.Json;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.bullpen.environment.log.OffsetRange;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.OffsetRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class ArrivalBoundsTest {
     private static final ArrivalBounds EMPTY = new ArrivalBounds(0, 0, List.of());
@@ -44,10 +42,13 @@ class ArrivalBoundsTest {
             }
 
             assertThat(bounds.streamBounds(0).toList()).isEqualTo(expected);
-            assertThat(bounds.listLastTwo()).isEqualTo(expected.subList(Math.max(0, expected.size() - 2), expected.size()));
+            assertThat(bounds.listLastTwo())
+                    .isEqualTo(expected.subList(Math.max(0, expected.size() - 2), expected.size()));
             assertThat(bounds.firstReplayableOffset()).isEqualTo(firstReplayableOffset);
             assertThat(bounds.findBoundFrom(probeOffset))
-                    .isEqualTo(expected.stream().filter(bound -> bound.offsets().end() > probeOffset).findFirst());
+                    .isEqualTo(expected.stream()
+                            .filter(bound -> bound.offsets().end() > probeOffset)
+                            .findFirst());
         }
         assertThat(firstReplayableOffset).isPositive();
     }
@@ -66,14 +67,18 @@ class ArrivalBoundsTest {
 
     @Test
     void remembersThatAnEarlierReleaseHasEvictedBounds() {
-        assertThat(ArrivalBounds.convertLegacyBounds(createBounds(511)).firstReplayableOffset()).isZero();
-        assertThat(ArrivalBounds.convertLegacyBounds(createBounds(512)).firstReplayableOffset()).isEqualTo(2_000_000);
+        assertThat(ArrivalBounds.convertLegacyBounds(createBounds(511)).firstReplayableOffset())
+                .isZero();
+        assertThat(ArrivalBounds.convertLegacyBounds(createBounds(512)).firstReplayableOffset())
+                .isEqualTo(2_000_000);
     }
 
     private static List<ArrivalBound> createBounds(int minuteCount) {
         return LongStream.rangeClosed(1, minuteCount)
                 .mapToObj(minute -> new ArrivalBound(
-                        0, new OffsetRange(minute * 2_000_000, (minute + 1) * 2_000_000), Duration.ofMinutes(minute).toNanos()))
+                        0,
+                        new OffsetRange(minute * 2_000_000, (minute + 1) * 2_000_000),
+                        Duration.ofMinutes(minute).toNanos()))
                 .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.session;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.bullpen.simulation.Simulator;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.bullpen.simulation;
 
-import java.util.concurrent.Executor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.environment.log.RegistryTransport;
@@ -11,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -62,7 +62,7 @@ public final class SimulatedRegistry implements RegistryTransport {
                 throw new ConnectException("Connection refused");
             }
             Response response = answerRequest(request);
-return CompletableFuture.supplyAsync(() -> response, responseExecutor);
+            return CompletableFuture.supplyAsync(() -> response, responseExecutor);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -115,7 +115,8 @@ public final class ArrivalRecorder {
         ArrivalBound added = consumedElsewhere
                 ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
                 : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
-        int maxCount = ArrivalBounds.computeMaxCount(catalog.getStream(table.name()).partitionCount());
+        int maxCount =
+                ArrivalBounds.computeMaxCount(catalog.getStream(table.name()).partitionCount());
         return tryMergeLastTwo(recorded.listLastTwo(), request.sincePreviousBound(), nowNanos, skewNanos)
                 .map(merged -> List.of(merged, added))
                 .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition), maxCount)

@@ -1,18 +1,19 @@
 package io.bullpen.cluster.source;
 
-import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.List;
-import io.bullpen.environment.log.LogService;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.dataflow.source.PartitionWatermark;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
 /**
  * Finds the offset of one partition from which no committed output depends on a record, while no reader can report it. A failed
  * reader may have consumed records beyond its committed offset, and only their watermark shows which.

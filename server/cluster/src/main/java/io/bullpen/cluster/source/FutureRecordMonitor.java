@@ -1,18 +1,11 @@
 package io.bullpen.cluster.source;
 
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import java.util.SortedMap;
-import io.bullpen.catalog.SourcePoint;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.ReadFrontier;
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -23,11 +16,15 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Records an {@link ArrivalBound} for a record that is dated in the future and that no reader reaches, because its table has no
@@ -61,7 +58,9 @@ public final class FutureRecordMonitor {
                     return control.getCatalog().streams().keySet();
                 },
                 table -> monitorsByTable
-                        .computeIfAbsent(table, _ -> new StreamMonitor(control.getCatalog().getStream(table)))
+                        .computeIfAbsent(
+                                table,
+                                _ -> new StreamMonitor(control.getCatalog().getStream(table)))
                         .checkStream());
     }
 
@@ -73,7 +72,7 @@ public final class FutureRecordMonitor {
         private final StreamEntry stream;
         private final String table;
         private final FutureRecordSearch search;
-        private final SortedMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
+        private final NavigableMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
 
         StreamMonitor(StreamEntry stream) {
             this.stream = stream;
@@ -83,7 +82,9 @@ public final class FutureRecordMonitor {
 
         boolean isCurrent(Catalog catalog) {
             StreamEntry latest = catalog.streams().get(table);
-            return latest != null && latest.table().equals(stream.table()) && latest.topicId().equals(stream.topicId());
+            return latest != null
+                    && latest.table().equals(stream.table())
+                    && latest.topicId().equals(stream.topicId());
         }
 
         /** While readers run, an observation waits for the next poll: one that keeps up requests a bound that can extend the last. */
@@ -111,7 +112,9 @@ public final class FutureRecordMonitor {
 
         /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
         private long findScanStart(Catalog catalog, ClusterStatus status, int partition) {
-            return hasCapacity(catalog, partition, 4) ? findReadOffset(catalog, partition, listReaders(catalog, status)) : Long.MAX_VALUE;
+            return hasCapacity(catalog, partition, 4)
+                    ? findReadOffset(catalog, partition, listReaders(catalog, status))
+                    : Long.MAX_VALUE;
         }
 
         private void addObservations(Map<Integer, Long> futureOffsets, Map<Integer, OffsetRange> retained) {
@@ -141,15 +144,21 @@ public final class FutureRecordMonitor {
             pendingByPartition.values().removeIf(List::isEmpty);
             boolean hasReaders = hasReaders();
             if (pendingByPartition.keySet().stream()
-                            .allMatch(partition -> hasReaders && findUnreadOffset(catalog, partition, readers) == Long.MAX_VALUE)
+                            .allMatch(partition ->
+                                    hasReaders && findUnreadOffset(catalog, partition, readers) == Long.MAX_VALUE)
                     || !catalog.listDataflows(table).stream()
-                            .allMatch(dataflow -> status.isRunning(dataflow) || dataflow.isStopped() || dataflow.generation() == null)) {
+                            .allMatch(dataflow -> status.isRunning(dataflow)
+                                    || dataflow.isStopped()
+                                    || dataflow.generation() == null)) {
                 return CompletableFuture.allOf();
             }
             return log.describeTopic(stream.table().topic())
                     .thenComposeAsync(
-                            found -> found.filter(topic -> !topic.logAppendTime() && topic.id().equals(stream.topicId())).isPresent()
-                                    ? CompletableFuture.allOf(scanFrontiers(catalog, hasReaders).thenCompose(this::recordBounds))
+                            found -> found.filter(topic -> !topic.logAppendTime()
+                                                    && topic.id().equals(stream.topicId()))
+                                            .isPresent()
+                                    ? CompletableFuture.allOf(
+                                            scanFrontiers(catalog, hasReaders).thenCompose(this::recordBounds))
                                     : CompletableFuture.allOf(),
                             term)
                     .thenRunAsync(pendingByPartition::clear, term);
@@ -173,7 +182,8 @@ public final class FutureRecordMonitor {
             return control.updateCatalog(new ClusterControl.Hold.Readers(table, replies::add), (catalog, _) -> {
                 List<SourcePoint> points = Stream.concat(
                                 scannedPoints.stream(),
-                                ArrivalRecorder.listHeldReaders(replies, catalog, table).stream().map(FutureRecordMonitor::toPoint))
+                                ArrivalRecorder.listHeldReaders(replies, catalog, table).stream()
+                                        .map(FutureRecordMonitor::toPoint))
                         .toList();
                 List<ArrivalBound> bounds = isCurrent(catalog) ? createBounds(catalog, points) : List.of();
                 return CompletableFuture.completedFuture(
@@ -188,7 +198,9 @@ public final class FutureRecordMonitor {
                 for (Observation observation : pending) {
                     if (observation.futureOffset() >= startOffset) {
                         bounds.add(new ArrivalBound(
-                                partition, new OffsetRange(startOffset, observation.endOffset()), observation.timeNanos()));
+                                partition,
+                                new OffsetRange(startOffset, observation.endOffset()),
+                                observation.timeNanos()));
                         startOffset = observation.endOffset();
                     }
                 }
@@ -211,7 +223,8 @@ public final class FutureRecordMonitor {
         private boolean hasCapacity(Catalog catalog, int partition, int limitDivisor) {
             StreamEntry latest = catalog.getStream(table);
             return partition < latest.partitionCount()
-                    && latest.getArrivalBounds(partition).countBounds() < ArrivalBounds.computeMaxCount(latest.partitionCount()) / limitDivisor;
+                    && latest.getArrivalBounds(partition).countBounds()
+                            < ArrivalBounds.computeMaxCount(latest.partitionCount()) / limitDivisor;
         }
 
         /** Returns the highest offset that the catalog or {@code points} show as read or bounded. */

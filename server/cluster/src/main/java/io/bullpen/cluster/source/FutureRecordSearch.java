@@ -1,24 +1,24 @@
 package io.bullpen.cluster.source;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.FetchedRecords;
-import java.util.List;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
-import java.util.Map;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import io.bullpen.catalog.StreamEntry;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the records of one stream whose log timestamps are more than {@code 'max-future-skew'} in the future. The timestamp index
@@ -62,10 +62,12 @@ final class FutureRecordSearch {
             }
             return searchIndex(limitMillis + LOOKAHEAD_MILLIS)
                     .thenCombine(
-                            scanPartitions(first.keySet(), limitMillis, scanStarts).exceptionally(_ -> Map.of()),
+                            scanPartitions(first.keySet(), limitMillis, scanStarts)
+                                    .exceptionally(_ -> Map.of()),
                             (second, scanned) -> Stream.of(first, second, scanned)
                                     .flatMap(offsets -> offsets.entrySet().stream())
-                                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new)));
+                                    .collect(Collectors.toMap(
+                                            Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new)));
         });
     }
 
@@ -79,42 +81,56 @@ final class FutureRecordSearch {
 
     private CompletableFuture<Map<Integer, Long>> scanPartitions(
             Set<Integer> partitions, long limitMillis, IntToLongFunction scanStarts) {
-        return log.listAvailableOffsets(topic).thenComposeAsync(retained -> {
-            List<PartitionFetch> requests = new ArrayList<>();
-            for (int partition : partitions) {
-                OffsetRange range = retained.getOrDefault(partition, new OffsetRange(0, 0));
-                long startOffset = Math.max(range.start(), scanStarts.applyAsLong(partition));
-                ScannedRecords scanned = getScan(partition);
-                if (scanned.lastFutureOffset() < startOffset) {
-                    scansByPartition.put(partition, new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE));
-                }
-                long offset = Math.max(startOffset, scanned.endOffset());
-                if (offset < range.end()) {
-                    requests.add(new PartitionFetch(new LogPartition(topic, partition), topicId, offset, FETCH_BYTES / partitions.size())
-                            .withUncommitted());
-                }
-            }
-            if (requests.isEmpty() || log.isQuotaExceeded()) {
-                return CompletableFuture.completedFuture(listDueOffsets(limitMillis));
-            }
-            LogReader reader = log.openReader();
-            return reader.fetch(requests, 0)
-                    .thenApplyAsync(
-                            results -> {
-                                for (int index = 0; index < requests.size(); index++) {
-                                    addRecords(requests.get(index).partition().index(), results.get(index), limitMillis);
+        return log.listAvailableOffsets(topic)
+                .thenComposeAsync(
+                        retained -> {
+                            List<PartitionFetch> requests = new ArrayList<>();
+                            for (int partition : partitions) {
+                                OffsetRange range = retained.getOrDefault(partition, new OffsetRange(0, 0));
+                                long startOffset = Math.max(range.start(), scanStarts.applyAsLong(partition));
+                                ScannedRecords scanned = getScan(partition);
+                                if (scanned.lastFutureOffset() < startOffset) {
+                                    scansByPartition.put(
+                                            partition, new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE));
                                 }
-                                return listDueOffsets(limitMillis);
-                            },
-                            executor)
-                    .whenComplete((_, _) -> reader.close());
-        }, executor);
+                                long offset = Math.max(startOffset, scanned.endOffset());
+                                if (offset < range.end()) {
+                                    requests.add(new PartitionFetch(
+                                                    new LogPartition(topic, partition),
+                                                    topicId,
+                                                    offset,
+                                                    FETCH_BYTES / partitions.size())
+                                            .withUncommitted());
+                                }
+                            }
+                            if (requests.isEmpty() || log.isQuotaExceeded()) {
+                                return CompletableFuture.completedFuture(listDueOffsets(limitMillis));
+                            }
+                            LogReader reader = log.openReader();
+                            return reader.fetch(requests, 0)
+                                    .thenApplyAsync(
+                                            results -> {
+                                                for (int index = 0; index < requests.size(); index++) {
+                                                    addRecords(
+                                                            requests.get(index)
+                                                                    .partition()
+                                                                    .index(),
+                                                            results.get(index),
+                                                            limitMillis);
+                                                }
+                                                return listDueOffsets(limitMillis);
+                                            },
+                                            executor)
+                                    .whenComplete((_, _) -> reader.close());
+                        },
+                        executor);
     }
 
     /** The records that one fetch cannot hold may have any timestamp, so they need a bound at once. */
     private void addRecords(int partition, FetchedRecords fetched, long limitMillis) {
         if (fetched.nextOffset() < fetched.endOffset()) {
-            scansByPartition.put(partition, new ScannedRecords(fetched.endOffset(), fetched.endOffset() - 1, limitMillis));
+            scansByPartition.put(
+                    partition, new ScannedRecords(fetched.endOffset(), fetched.endOffset() - 1, limitMillis));
             return;
         }
         long lastOffset = getScan(partition).lastFutureOffset();
@@ -132,7 +148,8 @@ final class FutureRecordSearch {
     private Map<Integer, Long> listDueOffsets(long limitMillis) {
         return scansByPartition.entrySet().stream()
                 .filter(scan -> scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
-                .collect(Collectors.toMap(Map.Entry::getKey, scan -> scan.getValue().lastFutureOffset()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, scan -> scan.getValue().lastFutureOffset()));
     }
 
     private ScannedRecords getScan(int partition) {

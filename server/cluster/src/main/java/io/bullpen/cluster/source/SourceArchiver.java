@@ -1,8 +1,7 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.catalog.CheckpointTracker;
-import java.util.function.Function;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
@@ -30,7 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,9 +71,13 @@ public final class SourceArchiver {
      * @param copiesEarly requires the {@code status} of all tasks, without which a stall cannot be told from progress
      */
     public record Assignment(
-            Supplier<Catalog> catalog, Supplier<ClusterStatus> status, Function<DataflowEntry, ReplayMark> checkpoints, boolean copiesEarly) {
+            Supplier<Catalog> catalog,
+            Supplier<ClusterStatus> status,
+            Function<DataflowEntry, ReplayMark> checkpoints,
+            boolean copiesEarly) {
         public static Assignment createForWorker(Supplier<Catalog> catalog, CheckpointTracker tracker) {
-            return new Assignment(catalog, () -> new ClusterStatus(List.of()), tracker::findCheckpoint, /* copiesEarly= */ false);
+            return new Assignment(
+                    catalog, () -> new ClusterStatus(List.of()), tracker::findCheckpoint, /* copiesEarly= */ false);
         }
     }
 
@@ -86,7 +89,11 @@ public final class SourceArchiver {
 
     public SourceArchiver(ClusterControl control, NodeEnvironment environment, Scope term, Executor copyThread) {
         this(
-                new Assignment(control::getCatalog, control::getStatus, dataflow -> control.getStatus().findLatestCheckpoint(dataflow), /* copiesEarly= */ true),
+                new Assignment(
+                        control::getCatalog,
+                        control::getStatus,
+                        dataflow -> control.getStatus().findLatestCheckpoint(dataflow),
+                        /* copiesEarly= */ true),
                 environment,
                 term,
                 copyThread);

@@ -1,19 +1,19 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.catalog.Namespace;
+import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.bullpen.data.EncodedRecords;
-import java.util.List;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
-import io.bullpen.catalog.Namespace;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.environment.log.RecordChunk;
-import io.bullpen.environment.Scope;
-import io.bullpen.cluster.control.SystemTopics;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,16 +1,13 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.environment.Scope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +64,8 @@ final class FallbackArchiver {
         LOGGER.info("No coordinator renews its lease; archiving the source records that are about to expire");
         var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), term);
         checkpoints.start();
-        new SourceArchiver(SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread)
+        new SourceArchiver(
+                        SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread)
                 .start();
     }
 

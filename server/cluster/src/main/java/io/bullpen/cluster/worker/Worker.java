@@ -7,7 +7,6 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;

@@ -1,12 +1,12 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.dataflow.protocol.TaskStatus;

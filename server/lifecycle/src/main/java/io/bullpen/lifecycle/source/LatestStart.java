@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
@@ -11,7 +10,6 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;

@@ -1,8 +1,8 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;

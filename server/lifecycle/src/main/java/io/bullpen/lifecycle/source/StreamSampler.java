@@ -1,10 +1,10 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.StatisticsStore;
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.source.RecordClassifier;

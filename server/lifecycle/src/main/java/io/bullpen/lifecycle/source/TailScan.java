@@ -1,8 +1,8 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;

@@ -1,7 +1,7 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.RecordClassifier;

@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
@@ -19,6 +17,8 @@ import io.bullpen.sql.ValueText;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -220,7 +220,8 @@ final class PreviewSource implements AutoCloseable {
                 input.topic().log().getRegistryTransport(),
                 input.table(),
                 input.table().format());
-        return Topic.awaitResponse(registry.resolveSchemas(classifier.getHistory(), ids, partition, ranges.get(partition).end()));
+        return Topic.awaitResponse(registry.resolveSchemas(
+                classifier.getHistory(), ids, partition, ranges.get(partition).end()));
     }
 
     /** Returns the unknown schema IDs of {@code record} and some successors. It fetches them again, because a cursor cannot rewind. */

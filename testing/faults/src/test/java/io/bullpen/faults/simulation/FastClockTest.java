@@ -1,7 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers whose clocks are ahead, on a topic that keeps their timestamps. */
 class FastClockTest extends ClusterFixture {
@@ -307,7 +307,8 @@ class FastClockTest extends ClusterFixture {
         runFeed(60_000);
         int rejectedCount = 532;
         List<ArrivalBound> bounds = LongStream.range(0, ArrivalBounds.MAX_COUNT + 20)
-                .mapToObj(offset -> new ArrivalBound(0, new OffsetRange(offset, offset + 1), offset < rejectedCount ? 0 : Long.MAX_VALUE))
+                .mapToObj(offset -> new ArrivalBound(
+                        0, new OffsetRange(offset, offset + 1), offset < rejectedCount ? 0 : Long.MAX_VALUE))
                 .toList();
         simulator.awaitResult(cluster.findLeader()
                 .orElseThrow()
@@ -422,7 +423,9 @@ class FastClockTest extends ClusterFixture {
         startClusterWithoutQuery("off");
         List<ArrivalBound> bounds = LongStream.range(0, Duration.ofDays(7).toMinutes())
                 .mapToObj(minute -> new ArrivalBound(
-                        0, new OffsetRange(minute, minute + 1), Duration.ofMinutes(minute).toNanos()))
+                        0,
+                        new OffsetRange(minute, minute + 1),
+                        Duration.ofMinutes(minute).toNanos()))
                 .toList();
         StreamEntry stream = getCatalog()
                 .apply(List.of(new CatalogChange.AddArrivalBounds("events", bounds)))

@@ -421,6 +421,19 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
+    @Test
+    @ExpectedFailure(bug = "L3", message = "but was: \"failed\"")
+    void keepsTheRecordsThatExpireWhileTheirBrokersAreDown() {
+        LogPartition partition = new LogPartition("events", 0);
+        appendEvent(0, 0);
+        log.setOnline(partition, false);
+        expireSourceAfter(40_000);
+        log.setOnline(partition, true);
+        runFeed(40_000);
+
+        assertNothingIsLost();
+    }
+
     private ArchiveTopic createArchive() {
         log.ensureTopic("copies", ArchiveTopic.PARTITION_COUNT);
         return new ArchiveTopic("copies");

@@ -180,7 +180,9 @@ class SchemaEvolutionTest extends ClusterFixture {
         }
         runFeed(5000, firstId, null);
 
-        assertThat(countRecords("bullpen.rejected.events")).as("rejected records").isEqualTo(recordCount);
+        assertThat(countRecords("bullpen.rejected.events"))
+                .as("rejected records")
+                .isEqualTo(recordCount);
     }
 
     private void assertFewerRequestsThanUnframedRecords() {
