@@ -8,7 +8,10 @@ The catalog stores plans, so a correction of the binder reaches a query only whe
 of 0.1.0, and now for F24 to F27, L7a and N8. Only the changelog told the owners.
 
 `SHOW QUERIES` now binds each query's SQL again, once, and reports a plan that is not equivalent (`reportsAStoredPlanThatDiffersFromItsSql`). That needs no list of
-corrections. It misses the computed columns of tables.
+corrections.
+
+The catalog lacks the SQL of computed columns, so `OutdatedColumns` recognizes the earlier translations, and `SHOW QUERIES` names the column for each query that depends on it
+(`reportsAComputedColumnOfAnEarlierRelease`). In an upgraded table it also names a column whose SQL spelled out such a translation. For that reason too, no automatic correction exists.
 
 The query is no longer silent, but stays wrong until someone replaces it. Replacing it automatically was not tried. A corrected decimal changes the type and the Avro
 schema of a result column under its consumers, and a rebuild needs source records that retention may have removed. `UpgradeTest` also holds the promise that a stored

@@ -18,7 +18,8 @@ an idle worker fails or a worker returns, and a restart of the coordinator no lo
 `bench` counted the events of `second_half_*` when they were read, seconds before they are computed. It now converts the committed event times
 through the feed's schedule (`ReportTest.countsTheEventsOfTheSecondHalfWhenTheyAreCommitted`). Figures from before this change are understated.
 
-**Open.** The entry of a `PURGE` precedes the deletion, which Kafka cannot put in a transaction (expected failure `DataflowMergeTest.deletesTheTopicOfAPurgeThatTheHistoryLists`).
-The other order would hide a deletion, and a new leader that finished it could delete the topic of a concurrent `CREATE QUERY`.
-A worker that ends while no coordinator leads is not listed (expected failure `StatusTest.namesAWorkerThatFailedWithTheLeader`). The catalog names its tasks, but nothing tells a failure from a deliberate stop, and
+Kafka cannot put a deletion in a transaction, so the history listed a `PURGE` whose topic remained. The entry before the deletion is now `incomplete_purge`, and a second transaction
+replaces it (`DataflowMergeTest.deletesTheTopicOfAPurgeThatTheHistoryLists`, `listsAnInterruptedPurgeAsIncomplete`). A new leader does not finish it, because it could delete the topic of a concurrent `CREATE QUERY`.
+
+**Open.** A worker that ends while no coordinator leads is not listed (expected failure `StatusTest.namesAWorkerThatFailedWithTheLeader`). The catalog names its tasks, but nothing tells a failure from a deliberate stop, and
 listing those would report every old pod after each upgrade.

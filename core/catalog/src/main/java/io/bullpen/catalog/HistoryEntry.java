@@ -33,7 +33,10 @@ public record HistoryEntry(
         @Stored("DROP")
         DROP,
         @Stored("PURGE")
-        PURGE
+        PURGE,
+        /** Precedes the deletion of topics. The {@code PURGE} with the same time and name replaces it. */
+        @Stored("INCOMPLETE_PURGE")
+        INCOMPLETE_PURGE
     }
 
     public HistoryEntry {
@@ -42,8 +45,16 @@ public record HistoryEntry(
         }
     }
 
+    /** Returns the entry that announces this purge. */
+    public HistoryEntry toIncompletePurge() {
+        return new HistoryEntry(timeNanos, user, Action.INCOMPLETE_PURGE, kind, name, detail);
+    }
+
     List<HistoryEntry> appendTo(List<HistoryEntry> history) {
         List<HistoryEntry> entries = new ArrayList<>(history);
+        if (action == Action.PURGE) {
+            entries.remove(toIncompletePurge());
+        }
         entries.add(this);
         List<HistoryEntry> peers =
                 entries.stream().filter(entry -> entry.action == action).toList();

@@ -3,12 +3,14 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.SqlState;
 import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DefinitionStatementsTest extends SessionFixture {
@@ -267,6 +269,33 @@ class DefinitionStatementsTest extends SessionFixture {
         execute("CREATE OR REPLACE QUERY outdated AS " + getQuery("outdated").sql());
         execute("CREATE QUERY wide AS SELECT * FROM trades; ALTER TABLE trades ADD COLUMN size INT");
         assertThat(queryRows("SHOW QUERIES")).noneMatch(row -> row.contains("outdated plan"));
+    }
+
+    /** {@code stored} has the translation that an earlier release gave {@code corrected}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NOT (LOWER(s) LIKE 'a%') | NOT (s ILIKE 'A%')
+            LN(n) / LN(2) + 1        | LOG2(n) + 1
+            LN(8) / LN(n)            | LOG(n, 8)
+            """)
+    void reportsAComputedColumnOfAnEarlierRelease(String stored, String corrected) throws InterruptedException {
+        execute("""
+                CREATE TABLE stored (s VARCHAR, n BIGINT, x AS %s, y AS x IS NULL, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+                WITH ('topic' = 'trades', 'format' = 'json');
+                ALTER TABLE stored ADD COLUMN z AS %s;
+                CREATE QUERY direct AS SELECT x FROM stored;
+                CREATE QUERY indirect AS SELECT s FROM stored WHERE y;
+                CREATE QUERY corrected AS SELECT a.z AS x FROM stored a ASOF JOIN stored b ON a.s = b.s AND a.ts > b.ts""".formatted(stored, corrected));
+        assertThat(queryRows("SHOW QUERIES")).noneMatch(row -> row.contains("computed column"));
+
+        StreamEntry stream = control.catalog.getStream("stored");
+        control.applyChanges(
+                List.of(stream.withSchemaHistory(stream.schemaHistory().withLenientEnd(null))));
+
+        assertThat(queryRows("SHOW QUERIES", "name", "detail"))
+                .filteredOn(row -> row.contains("computed column stored.x"))
+                .map(row -> row.substring(0, row.indexOf('|')))
+                .containsExactlyInAnyOrder("direct", "indirect");
     }
 
     @Test

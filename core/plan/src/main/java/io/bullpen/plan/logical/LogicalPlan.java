@@ -57,6 +57,11 @@ public record LogicalPlan(
                 .anyMatch(table -> table.name().equals(tableName));
     }
 
+    /** Returns true if the results can depend on a column with {@code columnName}. */
+    public boolean readsColumn(String columnName) {
+        return PlanSignature.readsColumn(this, columnName);
+    }
+
     /** Returns this plan with only those result columns that are among {@code retained}. */
     public LogicalPlan retainColumns(List<Column> retained) {
         List<Integer> indexes = IntStream.range(0, columns.size())

@@ -1,9 +1,11 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.Table;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +36,10 @@ final class PlanSignature {
         signature.tokens.add(plan.columns());
         signature.addComponents(plan.root());
         return signature.tokens;
+    }
+
+    static boolean readsColumn(LogicalPlan plan, String name) {
+        return Collections.indexOfSubList(listTokens(plan), List.of(ColumnReference.class, name)) >= 0;
     }
 
     private void addValue(@Nullable Object value) {

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -75,12 +76,17 @@ public final class OutputTopics {
     public static CompletableFuture<Void> purgeTopics(ChangeContext context, Statement.Drop statement) {
         String name = statement.name();
         ChangeContext recording = context.withHistory(Action.PURGE, statement.kind(), name, "");
+        List<String> topics;
         if (statement.kind() == ObjectKind.QUERY) {
             QueryRemoval.checkHasEnded(context.catalog(), name);
-            return deleteTopics(recording, List.of(context.namespace().getResultTopic(name)));
+            topics = List.of(context.namespace().getResultTopic(name));
+        } else {
+            CatalogLookup.checkNameIsFree(context.catalog(), name);
+            topics = listSideOutputs(context.namespace(), name);
         }
-        CatalogLookup.checkNameIsFree(context.catalog(), name);
-        return deleteTopics(recording, listSideOutputs(context.namespace(), name));
+        return deleteTopics(recording, topics)
+                .thenCompose(_ -> recording.recordHistory(recording.history()))
+                .thenAccept(_ -> {});
     }
 
     static List<String> listSideOutputs(Namespace namespace, String table) {
@@ -147,7 +153,10 @@ public final class OutputTopics {
 
     /** The transaction fails on a deposed leader, whose catalog may lack an object that now uses the topics. */
     private static CompletableFuture<Void> deleteTopics(ChangeContext context, List<String> topics) {
-        return context.recordHistory()
+        return context.recordHistory(context.history().stream()
+                        .filter(entry -> entry.action() == Action.PURGE)
+                        .map(HistoryEntry::toIncompletePurge)
+                        .toList())
                 .thenCompose(_ -> CompletableFuture.allOf(topics.stream()
                         .map(topic -> context.queueEntry()
                                 .runWrite(() -> context.log().deleteTopic(topic))

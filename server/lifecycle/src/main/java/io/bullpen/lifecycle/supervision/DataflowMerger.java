@@ -19,6 +19,7 @@ import io.bullpen.data.Position;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ final class DataflowMerger {
     private final Scope term;
     private final Map<Integer, Long> caughtUpMillisBySource = new HashMap<>();
     private final Map<Integer, Long> targetNanosBySource = new HashMap<>();
+    private final Map<Integer, Long> canceledMillisBySource = new HashMap<>();
     private int failureCount;
     private long proposedMillis;
     private long nextAttemptMillis = Long.MIN_VALUE;
@@ -82,6 +84,9 @@ final class DataflowMerger {
                 .keySet()
                 .retainAll(control.getCatalog().dataflows().keySet());
         targetNanosBySource.keySet().retainAll(caughtUpMillisBySource.keySet());
+        canceledMillisBySource
+                .keySet()
+                .retainAll(control.getCatalog().dataflows().keySet());
         Collection<DataflowEntry> dataflows = control.getCatalog().dataflows().values();
         for (DataflowEntry primary : dataflows) {
             for (Merge merge : primary.merges()) {
@@ -93,8 +98,13 @@ final class DataflowMerger {
                 }
             }
         }
-        for (DataflowEntry primary : dataflows) {
-            for (DataflowEntry source : dataflows) {
+        // A source whose merges keep failing would otherwise take every attempt.
+        List<DataflowEntry> sources = dataflows.stream()
+                .sorted(Comparator.comparingLong(
+                        source -> canceledMillisBySource.getOrDefault(source.id(), Long.MIN_VALUE)))
+                .toList();
+        for (DataflowEntry source : sources) {
+            for (DataflowEntry primary : dataflows) {
                 if (term.getElapsedMillis() >= nextAttemptMillis
                         && canMerge(source, primary)
                         && !isDeferred(source, primary)
@@ -231,6 +241,7 @@ final class DataflowMerger {
         LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
         nextAttemptMillis = term.getElapsedMillis() + (FIRST_BACKOFF_MILLIS << (2 * countDoublings()));
         failureCount++;
+        canceledMillisBySource.put(merge.sourceId(), term.getElapsedMillis());
         boolean committed = control.getStatus().findCommittedNanos(primary) >= merge.timeNanos();
         return control.recordChanges(catalog -> {
             List<CatalogChange> changes =

@@ -79,8 +79,8 @@ public record ChangeContext(
     }
 
     /** Records the history of an action that is no transaction of this context. */
-    public CompletableFuture<Catalog> recordHistory() {
-        return control.recordChanges(_ -> beginCommit(List.copyOf(history)));
+    public CompletableFuture<Catalog> recordHistory(List<HistoryEntry> entries) {
+        return control.recordChanges(_ -> beginCommit(List.copyOf(entries)));
     }
 
     /** Holds one dataflow, and records what {@code update} computes from the latest catalog and the earliest cut. */

@@ -8,6 +8,7 @@ import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.lifecycle.lookup.QueryBindings;
 import io.bullpen.lifecycle.query.FirstWindow;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.runtime.stateless.DroppedRows;
 import io.bullpen.sql.SqlScript;
 import java.util.List;
@@ -33,6 +34,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
                         Stream.ofNullable(explainDelay()),
                         progress.describeExcludedRecords().stream(),
                         describeOutdatedPlan(),
+                        describeOutdatedColumns(),
                         describeMissingResults(),
                         describeDroppedRows())
                 .flatMap(Function.identity())
@@ -67,6 +69,15 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
         return hasOutdatedPredecessor()
                 ? Stream.of("runs an outdated plan until its new definition applies")
                 : Stream.empty();
+    }
+
+    private Stream<String> describeOutdatedColumns() {
+        LogicalPlan plan = entry.query().plan();
+        return plan.getStreams().stream()
+                .flatMap(table -> OutdatedColumns.listNames(catalog.getStream(table.name()), plan).stream()
+                        .map(name ->
+                                "reads the computed column %s.%s, which may keep the outdated results of an earlier release; add it again under another name"
+                                        .formatted(table.name(), name)));
     }
 
     private boolean hasOutdatedPredecessor() {

@@ -10,7 +10,6 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +87,6 @@ class DataflowMergeTest extends CatchUpFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K21", message = "partitions of the purged topic")
     void deletesTheTopicOfAPurgeThatTheHistoryLists() {
         startCluster("off");
         runFeed(3000);
@@ -105,6 +103,42 @@ class DataflowMergeTest extends CatchUpFixture {
         assertThat(log.listOffsets("bullpen.results.totals"))
                 .as("partitions of the purged topic")
                 .isEmpty();
+    }
+
+    @Test
+    void listsAnInterruptedPurgeAsIncomplete() {
+        startCluster("off");
+        runFeed(3000);
+        simulator.awaitResult(startPurge("totals"));
+        int entryCount = getCatalog().history().size();
+
+        var _ = cluster.executeStatement("DROP QUERY totals PURGE");
+        assertThat(simulator.runUntil(() -> getCatalog().history().size() > entryCount, 5000))
+                .isTrue();
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        runFeed(15_000);
+        execute("DROP QUERY totals PURGE");
+
+        assertThat(getCatalog().history().stream()
+                        .skip(entryCount)
+                        .map(entry -> entry.action().name()))
+                .containsExactly("INCOMPLETE_PURGE", "PURGE");
+    }
+
+    @Test
+    void mergesADataflowWhileTheMergesOfAnEarlierOneTimeOut() {
+        startCluster("off");
+        runFeed(5000);
+        execute("CREATE QUERY slow WITH ('start' = 'earliest') AS " + TOTALS);
+        cluster.getProcess("worker").delayCommits("bullpen.state." + getDataflowId("slow") + ".", 9000);
+        runFeed(3000);
+        execute("CREATE QUERY fast WITH ('start' = 'earliest') AS " + TOTALS);
+
+        runFeed(30_000);
+
+        assertThat(getProgress("slow").formatState()).isEqualTo("catching-up");
+        assertOutputIsCurrent("fast");
     }
 
     @Test

@@ -2,8 +2,11 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +87,24 @@ class QueryStartTest extends CatchUpFixture {
         runFeed(5000);
 
         assertThat(readResults("names")).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K30", message = "the duration of 10 concurrent statements")
+    void completesConcurrentStatementsWithinThreeSlowCommits() {
+        startCluster("off");
+        runFeed(3000);
+        cluster.getProcess("coordinator").delayCommits("", 1000);
+        long startMillis = simulator.getElapsedMillis();
+
+        simulator.awaitResult(CompletableFuture.allOf(IntStream.range(0, 10)
+                .mapToObj(index ->
+                        cluster.executeStatement("CREATE QUERY names%d AS SELECT name FROM events".formatted(index)))
+                .toArray(CompletableFuture<?>[]::new)));
+
+        assertThat(simulator.getElapsedMillis() - startMillis)
+                .as("the duration of 10 concurrent statements")
+                .isLessThan(3000);
     }
 
     @Test
