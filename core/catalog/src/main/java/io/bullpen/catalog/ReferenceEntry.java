@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 public record ReferenceEntry(
         @Stored("table") ReferenceTable table,
         @Stored("changes") List<Change> changes) implements CatalogChange {
+    private static final int LIST_BYTES = 56;
+    private static final int POINTER_BYTES = 6;
+    private static final int STRING_BYTES = 44;
+    private static final int BOXED_VALUE_BYTES = 16;
+
+    /** A primary key and its entry in a map. */
+    private static final int KEY_BYTES = 80;
+
     /**
      * An atomic change that rows at or after {@code timeNanos} see. Values have the form of {@link Literal#text}.
      *
@@ -56,6 +64,43 @@ public record ReferenceEntry(
                 .mapToLong(change -> Math.max(
                         0, change.upsertedRows().size() - change.deletedRows().size()))
                 .sum();
+    }
+
+    /** Estimates the heap that {@link #changes} take. */
+    public long estimateTextBytes() {
+        return changes.stream()
+                .flatMap(change -> Stream.concat(change.deletedRows().stream(), change.upsertedRows().stream()))
+                .mapToLong(ReferenceEntry::estimateTextRowBytes)
+                .sum();
+    }
+
+    /** Estimates the additional heap that the newest version takes once it is parsed and indexed. */
+    public long estimateVersionBytes() {
+        return listEffectiveChanges(Long.MAX_VALUE).stream()
+                .mapToLong(change -> sumParsedBytes(change.upsertedRows()) - sumParsedBytes(change.deletedRows()))
+                .sum();
+    }
+
+    /** Estimates the share of {@code row}, which has texts or boxed values, in {@link #estimateTextBytes}. */
+    public static long estimateTextRowBytes(List<?> row) {
+        return estimateRowBytes(row, STRING_BYTES);
+    }
+
+    /** Estimates the share of {@code row}, which has texts or boxed values, in {@link #estimateVersionBytes}. */
+    public static long estimateParsedRowBytes(List<?> row) {
+        return KEY_BYTES + estimateRowBytes(row, BOXED_VALUE_BYTES);
+    }
+
+    private static long sumParsedBytes(List<List<@Nullable String>> rows) {
+        return rows.stream().mapToLong(ReferenceEntry::estimateParsedRowBytes).sum();
+    }
+
+    private static long estimateRowBytes(List<?> row, int valueBytes) {
+        long byteCount = LIST_BYTES + (long) POINTER_BYTES * row.size();
+        for (Object value : row) {
+            byteCount += (value == null ? 0 : valueBytes) + (value instanceof String text ? text.length() : 0);
+        }
+        return byteCount;
     }
 
     private <T> void updateRows(

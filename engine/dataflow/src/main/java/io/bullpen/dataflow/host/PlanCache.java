@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.host;
 
+import java.util.Optional;
+import java.lang.ref.WeakReference;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -17,12 +19,14 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 
-/** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used few. */
+/** Lets the tasks of a worker share the immutable results of planning. It keeps the most recently used plans. */
 public final class PlanCache {
     private static final int CAPACITY = 16;
 
     private final LinkedHashMap<PlanInputs, PhysicalPlan> plans = new LinkedHashMap<>();
-    private final LinkedHashMap<ReferenceEntry, ReferenceRows> versions = new LinkedHashMap<>();
+
+    /** Each version is a copy of its table, so it stays only while a graph uses it. */
+    private final LinkedHashMap<ReferenceEntry, WeakReference<ReferenceRows>> versions = new LinkedHashMap<>();
 
     private record PlanInputs(List<StreamTable> tables, List<StandingQuery> queries, PlanChoices choices) {}
 
@@ -38,26 +42,36 @@ public final class PlanCache {
     /** Returns the versions, at {@code timeNanos}, of the reference tables that {@code queries} join. */
     public synchronized Map<String, ReferenceRows> getReferenceRows(
             Catalog catalog, List<StandingQuery> queries, long timeNanos) {
+        versions.values().removeIf(rows -> rows.refersTo(null));
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (ReferenceEntry entry : catalog.listJoinedTables(queries)) {
             List<ReferenceEntry.Change> applied = entry.changes().stream()
                     .filter(change -> change.timeNanos() <= timeNanos)
                     .toList();
             ReferenceEntry version = new ReferenceEntry(entry.table(), applied);
-            rowsByTable.put(entry.table().name(), computeIfAbsent(versions, version, this::computeRows));
+            rowsByTable.put(entry.table().name(), getRows(version));
         }
         return rowsByTable;
+    }
+
+    private ReferenceRows getRows(ReferenceEntry version) {
+        ReferenceRows rows = Optional.ofNullable(versions.get(version))
+                .map(WeakReference::get)
+                .orElseGet(() -> computeRows(version));
+        putNewest(versions, version, new WeakReference<>(rows));
+        return rows;
     }
 
     /** Continues from a cached version if there is one, because output waits while a whole table is parsed. */
     private ReferenceRows computeRows(ReferenceEntry version) {
         List<ReferenceEntry.Change> changes = version.changes();
-        for (Map.Entry<ReferenceEntry, ReferenceRows> cached :
+        for (Map.Entry<ReferenceEntry, WeakReference<ReferenceRows>> cached :
                 versions.reversed().entrySet()) {
             int count = cached.getKey().changes().size();
-            if (count < changes.size()
+            ReferenceRows base = cached.getValue().get();
+            if (base != null && count < changes.size()
                     && cached.getKey().equals(new ReferenceEntry(version.table(), changes.subList(0, count)))) {
-                return version.applyChanges(cached.getValue(), changes.subList(count, changes.size()));
+                return version.applyChanges(base, changes.subList(count, changes.size()));
             }
         }
         return version.computeRows(Long.MAX_VALUE);
@@ -65,10 +79,14 @@ public final class PlanCache {
 
     private static <K, V> V computeIfAbsent(SequencedMap<K, V> cache, K key, Function<K, V> compute) {
         V value = cache.computeIfAbsent(key, compute);
+        putNewest(cache, key, value);
+        return value;
+    }
+
+    private static <K, V> void putNewest(SequencedMap<K, V> cache, K key, V value) {
         cache.putLast(key, value);
         if (cache.size() > CAPACITY) {
             cache.pollFirstEntry();
         }
-        return value;
     }
 }

@@ -38,7 +38,20 @@ public final class ReferenceChanges {
             Function<TableVersion, RowEdit> editor,
             Function<StreamEntry, StreamTail> tails) {
         ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
-        RowEdit edit = editor.apply(TableVersion.ofNewest(entry));
+        ReferenceBudget budget = new ReferenceBudget(context.catalog(), context.control().getStatus());
+        try {
+            RowEdit edit = editor.apply(new TableVersion(entry.table(), entry.computeRows(Long.MAX_VALUE), budget::reserveBytes));
+            budget.reserveBytes(edit.estimateBytes());
+            return recordEdit(context, entry, edit, tails).whenComplete((_, _) -> budget.releaseBytes());
+        } catch (RuntimeException failure) {
+            budget.releaseBytes();
+            throw failure;
+        }
+    }
+
+    private static CompletableFuture<RowEdit> recordEdit(
+            ChangeContext context, ReferenceEntry entry, RowEdit edit, Function<StreamEntry, StreamTail> tails) {
+        String table = entry.table().name();
         if (edit.isEmpty()) {
             return CompletableFuture.completedFuture(edit);
         }

@@ -26,6 +26,16 @@ public record RowEdit(
         return Math.max(deletedRows.size(), insertedRows.size());
     }
 
+    /** Estimates the heap that this edit adds on a node, while the previous version is still in use. */
+    long estimateBytes() {
+        return deletedRows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum()
+                + insertedRows.stream().mapToLong(RowEdit::estimateInsertionBytes).sum();
+    }
+
+    public static long estimateInsertionBytes(List<?> row) {
+        return ReferenceEntry.estimateTextRowBytes(row) + ReferenceEntry.estimateParsedRowBytes(row);
+    }
+
     public String formatSummary() {
         return "rows removed: %s, added: %d".formatted(truncate ? "all" : deletedRows.size(), insertedRows.size());
     }

@@ -1,5 +1,7 @@
 package io.bullpen.session.rows;
 
+import io.bullpen.catalog.ReferenceEntry;
+import java.util.function.LongConsumer;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -19,10 +21,13 @@ final class RowEditBuilder {
     private final Set<List<Object>> insertedKeys = new HashSet<>();
     private final List<List<@Nullable Object>> deletedRows = new ArrayList<>();
     private final List<List<@Nullable Object>> insertedRows = new ArrayList<>();
+    private final LongConsumer reservation;
+    private long byteCount;
     private boolean truncate;
 
     RowEditBuilder(TableVersion version) {
         table = version.table();
+        reservation = version.editReservation();
         storedKeys = new HashSet<>(version.rows().rowsByPrimaryKey().keySet());
     }
 
@@ -33,6 +38,7 @@ final class RowEditBuilder {
 
     void deleteRow(List<@Nullable Object> row) {
         storedKeys.remove(table.extractKey(row));
+        addBytes(ReferenceEntry.estimateTextRowBytes(row));
         deletedRows.add(row);
     }
 
@@ -50,11 +56,17 @@ final class RowEditBuilder {
             row.add(value);
         }
         checkUnique(table.extractKey(row));
+        addBytes(RowEdit.estimateInsertionBytes(row));
         insertedRows.add(row);
     }
 
     RowEdit build() {
         return RowEdit.of(truncate, deletedRows, insertedRows);
+    }
+
+    private void addBytes(long rowBytes) {
+        byteCount += rowBytes;
+        reservation.accept(byteCount);
     }
 
     private void checkUnique(List<Object> key) {

@@ -65,7 +65,7 @@ public final class RowStatements {
         ResultTable matches = findMatches(version, statement.filter());
         RowEditBuilder edit = new RowEditBuilder(version);
         matches.rows().forEach(edit::deleteRow);
-        RowEvaluator.evaluateRows(matches, newValues).forEach(row -> edit.insertRow(table.columns(), row));
+        RowEvaluator.evaluateRows(matches, newValues, row -> edit.insertRow(table.columns(), row));
         return edit.build();
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.session.value;
 
+import java.util.function.Consumer;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -25,14 +26,20 @@ public final class RowEvaluator {
 
     /** Returns the values of {@code expressions} for each row. An evaluation error fails the statement. */
     public static List<List<@Nullable Object>> evaluateRows(ResultTable input, List<Expression> expressions) {
+        List<List<@Nullable Object>> results = new ArrayList<>();
+        evaluateRows(input, expressions, results::add);
+        return results;
+    }
+
+    /** Passes each row's values to {@code target}, before it computes the next batch. */
+    public static void evaluateRows(ResultTable input, List<Expression> expressions, Consumer<List<@Nullable Object>> target) {
         Map<String, Vector> vectorsByName = new HashMap<>();
         BufferPool pool = new BufferPool();
         pool.getStringResults().setHardLimit(() -> MAX_STRING_BYTES);
         ExpressionScope scope = new ExpressionScope(
                 column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())), pool);
         List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
-        List<List<@Nullable Object>> results = new ArrayList<>();
-        scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> results.add(readRow(readers, row))));
+        scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> target.accept(readRow(readers, row))));
         for (int start = 0; start < input.rows().size(); start += Vector.BATCH_CAPACITY) {
             List<List<@Nullable Object>> batch = input.rows()
                     .subList(
@@ -44,7 +51,6 @@ public final class RowEvaluator {
             }
             scope.acceptBatch(batch.size());
         }
-        return results;
     }
 
     public static ResultTable filterRows(ResultTable input, Expression predicate) {
