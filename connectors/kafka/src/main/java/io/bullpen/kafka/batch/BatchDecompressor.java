@@ -1,5 +1,7 @@
 package io.bullpen.kafka.batch;
 
+import org.jspecify.annotations.Nullable;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import java.io.IOException;
@@ -14,8 +16,15 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 public final class BatchDecompressor {
     private static final int READ_BYTES = 64 << 10;
 
+    /** Coordinators set this property, because a failed allocation ends them. On a worker, it stops only a task. */
+    private static final @Nullable Integer HEAP_DIVISOR = Integer.getInteger("bullpen.batchHeapDivisor");
+
+    private static final int MAX_BYTES = HEAP_DIVISOR == null
+            ? ByteWriter.MAX_CAPACITY
+            : (int) Math.min(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, ByteWriter.MAX_CAPACITY);
+
     private final BufferSupplier codecBuffers = BufferSupplier.create();
-    private final ByteWriter records = new ByteWriter();
+    private final ByteWriter records = new ByteWriter(64, MAX_BYTES);
 
     /** Returns the records of {@code batch}, valid until the next call. */
     ByteSlice decompressRecords(IncomingBatch batch) {
@@ -32,6 +41,12 @@ public final class BatchDecompressor {
             while ((byteCount = input.read(records.reserve(READ_BYTES), records.getLength(), READ_BYTES)) >= 0) {
                 records.setLength(records.getLength() + byteCount);
             }
+        } catch (ByteWriter.CapacityException e) {
+            throw new LogException(
+                    LogException.Reason.REFUSED,
+                    "the %s batch at offset %d decompresses to more than %d MiB; give the coordinators a larger heap, or the producer smaller batches"
+                            .formatted(type, batch.header().baseOffset(), MAX_BYTES >> 20),
+                    e);
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot decompress the %s batch at offset %d"

@@ -1,5 +1,8 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.SqlState;
+import io.bullpen.data.QueryException;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -89,10 +92,20 @@ final class TopicReader implements AutoCloseable {
         while (!hasUnreadRecord && !responses.isEmpty()) {
             Response response = responses.element();
             RecordCursor records = response.fetched().records();
-            hasUnreadRecord = records.advance() && records.getOffset() < endOffsets[response.partition()];
+            hasUnreadRecord = advanceCursor(records) && records.getOffset() < endOffsets[response.partition()];
             offsets[response.partition()] = hasUnreadRecord
                     ? records.getOffset()
                     : responses.remove().fetched().nextOffset();
+        }
+    }
+
+    private boolean advanceCursor(RecordCursor records) {
+        try {
+            return records.advance();
+        } catch (LogException refusal) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "cannot read partition %d of %s: %s".formatted(getPartition(), topic.name(), refusal.getMessage()));
         }
     }
 
