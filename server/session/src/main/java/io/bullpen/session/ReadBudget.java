@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import java.util.IdentityHashMap;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.value.ResultCursor;
@@ -10,6 +11,9 @@ import java.util.function.LongConsumer;
 /** Bounds the memory of all open cursors of a coordinator, so that readers cannot exhaust the heap of the leader. */
 final class ReadBudget {
     private final Semaphore freeMebibytes;
+
+    /** The number of open cursors by the object that they share. Guarded by this. */
+    private final IdentityHashMap<Object, Integer> cursorCounts = new IdentityHashMap<>();
 
     /** Creates a cursor. */
     @FunctionalInterface
@@ -34,14 +38,34 @@ final class ReadBudget {
 
     /** Opens a cursor that holds {@code mebibytes}, or the most that it has reported, until it is closed. */
     <T> ResultCursor<T> openGrowingCursor(int mebibytes, GrowingCursorFactory<T> factory) throws InterruptedException {
+        return openSharingCursor(this, 0, mebibytes, factory);
+    }
+
+    /** Is {@link #openGrowingCursor} for a cursor that retains {@code shared}. All such cursors together hold {@code sharedMebibytes} once. */
+    <T> ResultCursor<T> openSharingCursor(Object shared, int sharedMebibytes, int mebibytes, GrowingCursorFactory<T> factory)
+            throws InterruptedException {
         acquireMebibytes(mebibytes);
         ReservedCursor<T> cursor = new ReservedCursor<>(mebibytes);
         try {
+            retainShared(shared, sharedMebibytes);
+            cursor.closeAction = () -> releaseShared(shared, sharedMebibytes);
             cursor.source = factory.openCursor(cursor::addBytes);
             return cursor;
         } catch (InterruptedException | RuntimeException e) {
             cursor.close();
             throw e;
+        }
+    }
+
+    private synchronized void retainShared(Object shared, int mebibytes) {
+        acquireMebibytes(cursorCounts.containsKey(shared) ? 0 : mebibytes);
+        cursorCounts.merge(shared, 1, Integer::sum);
+    }
+
+    private synchronized void releaseShared(Object shared, int mebibytes) {
+        if (cursorCounts.merge(shared, -1, Integer::sum) == 0) {
+            cursorCounts.remove(shared);
+            freeMebibytes.release(mebibytes);
         }
     }
 
@@ -56,6 +80,7 @@ final class ReadBudget {
 
     private final class ReservedCursor<T> implements ResultCursor<T> {
         private ResultCursor<T> source = List::of;
+        private Runnable closeAction = () -> {};
         private int mebibytes;
         private long byteCount;
 
@@ -87,6 +112,8 @@ final class ReadBudget {
             source = List::of;
             freeMebibytes.release(mebibytes);
             mebibytes = 0;
+            closeAction.run();
+            closeAction = () -> {};
         }
     }
 }

@@ -35,7 +35,7 @@ final class ReadCommands {
         SessionContext context = settings.createContext(control.getCatalog());
         return new Execution(
                 SystemCatalog.describeColumns(sql, context),
-                () -> new Result.Rows(ResultCursor.of(SystemCatalog.readRows(sql, context))));
+                () -> new Result.Rows(selects.openComputedRows(SystemCatalog.readRows(sql, context))));
     }
 
     SelectCommands getSelects() {

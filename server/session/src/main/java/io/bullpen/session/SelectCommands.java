@@ -96,6 +96,14 @@ final class SelectCommands {
         return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 
+    /** Returns a cursor that holds a reservation for {@code rows} until it is closed. */
+    ResultCursor<List<@Nullable Object>> openComputedRows(List<List<@Nullable Object>> rows) throws InterruptedException {
+        return budget.openGrowingCursor(0, reservation -> {
+            reservation.accept(REFERENCE_ROUNDING_BYTES + rows.stream().mapToLong(MemoryCharge::estimateBytes).sum());
+            return ResultCursor.of(rows);
+        });
+    }
+
     Execution prepareSubscribe(Statement.Subscribe statement) {
         QueryEntry entry = CatalogLookup.requireQuery(control.getCatalog(), statement.query());
         List<Column> columns = CommittedRows.listColumns(entry.query());
@@ -159,16 +167,21 @@ final class SelectCommands {
             throws InterruptedException {
         StreamTable source = query.plan().findStream();
         if (source.timeColumnIndex() >= 0) {
-            return openPreview(query);
+            return openPreview(catalog, query);
         }
         LocalSelect select = new LocalSelect(query, catalog);
+        long joinedBytes = estimateJoinedBytes(catalog, query);
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         if (select.needsOperators()) {
-            mebibytes = QueryPreview.MAX_MEBIBYTES;
+            mebibytes = QueryPreview.MAX_MEBIBYTES + (int) (joinedBytes >> 20);
         } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
             mebibytes = 0;
         }
-        return budget.openGrowingCursor(mebibytes, reservation -> {
+        // The cursors of a reference table keep its text in memory after a reload has removed it from the catalog.
+        ReferenceEntry scanned = catalog.references().get(source.name());
+        int textMebibytes = scanned == null ? 0 : (int) (scanned.estimateTextBytes() >> 20);
+        return budget.openSharingCursor(scanned == null ? source : scanned, textMebibytes, mebibytes, reservation -> {
+            reservation.accept(joinedBytes);
             // A cursor or portal retains the last batch.
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
             return select.transformRows(openStoredRows(catalog, source.name(), reservation), reservation)
@@ -179,6 +192,13 @@ final class SelectCommands {
                         return batch;
                     });
         });
+    }
+
+    /** Each reader parses its own copy of the reference tables that it joins. */
+    private static long estimateJoinedBytes(Catalog catalog, BoundedQuery query) {
+        return query.plan().listReferenceTables().stream()
+                .mapToLong(table -> catalog.getReference(table).estimateVersionBytes())
+                .sum();
     }
 
     private static ResultCursor<List<@Nullable Object>> openReferenceRows(
@@ -213,10 +233,9 @@ final class SelectCommands {
                         .rows());
     }
 
-    private ResultCursor<List<@Nullable Object>> openPreview(BoundedQuery query) throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query) throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
-            return orderStreamRows(
-                    query, () -> createReplay(1).openAllRows(query.plan().root()));
+            return orderStreamRows(catalog, query, () -> createReplay(1).openAllRows(query.plan().root()));
         }
         TimeConditions.refusePreview(query.plan());
         if (query.limit() == null) {
@@ -225,17 +244,15 @@ final class SelectCommands {
                     "stream \"%s\" has no end; add LIMIT for a preview, bound its event time, or write CREATE QUERY name AS SELECT ..."
                             .formatted(query.plan().findStream().name()));
         }
-        return orderStreamRows(
-                query,
+        return orderStreamRows(catalog, query,
                 () -> new QueryPreview(
                         log, control, namespace, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
     }
 
     /** The operators may use all of their memory, so the rows of a sort come on top of it. */
-    private ResultCursor<List<@Nullable Object>> orderStreamRows(
-            BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows) throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> orderStreamRows(Catalog catalog, BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows) throws InterruptedException {
         return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
-            reservation.accept((long) QueryPreview.MAX_MEBIBYTES << 20);
+            reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20) + estimateJoinedBytes(catalog, query));
             return new OrderedRows(query, rows.openCursor(), reservation);
         });
     }

@@ -67,6 +67,48 @@ class ReadMemoryTest extends SessionFixture {
         }
     }
 
+    /** The text has 3 MiB, and the keys of each cursor 2 MiB. */
+    @Test
+    void reservesTheTextOfEachReferenceVersionOnce() throws InterruptedException {
+        loadSymbols(16_000);
+        ReadBudget budget = new ReadBudget(9);
+
+        try (var _ = openCursor("SELECT * FROM symbols", budget)) {
+            openCursor("SELECT * FROM symbols", budget).close();
+            execute("DROP TABLE symbols");
+            loadSymbols(16_000);
+            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget)).hasMessageContaining("leave 1 MiB");
+        }
+        openCursor("SELECT * FROM symbols", budget).close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trades", "q"})
+    void reservesTheReferenceRowsThatAReaderJoins(String source) throws InterruptedException {
+        loadSymbols(16_000);
+        appendResults(1, "A");
+        String sql = "SELECT lot FROM %s t JOIN symbols s ON t.symbol = s.symbol LIMIT 1".formatted(source);
+
+        assertThatThrownBy(() -> openCursor(sql, new ReadBudget(96))).hasMessageContaining("close some");
+        openCursor(sql, new ReadBudget(99)).close();
+    }
+
+    /** Each result counts as 20 MB. */
+    @Test
+    void limitsOpenCursorsOfSystemTables() throws InterruptedException {
+        String select = "SELECT '%s' FROM pg_type a, pg_type b LIMIT 100".formatted("x".repeat(100_000));
+
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 40; index++) {
+                        execute("DECLARE c%d CURSOR WITH HOLD FOR %s".formatted(index, select));
+                    }
+                })
+                .hasMessageContaining("close some");
+        assertThat(queryRows("SELECT typname FROM pg_type")).isNotEmpty();
+        execute("CLOSE ALL");
+        assertThat(queryRows(select)).hasSize(100);
+    }
+
     private void loadSymbols(int rowCount) throws InterruptedException {
         execute(CREATE_SYMBOLS);
         copyData(

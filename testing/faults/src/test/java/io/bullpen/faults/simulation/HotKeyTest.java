@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.expectation.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -82,6 +83,21 @@ class HotKeyTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "K47e", message = "busiest task over the mean")
+    void balancesTheHotKeyOfABoundedRangeFrame() {
+        simulator.awaitResult(cluster.executeStatement("""
+                CREATE QUERY recent AS SELECT name,
+                  AVG(amount) OVER (PARTITION BY name ORDER BY event_time RANGE INTERVAL '1' MINUTE PRECEDING) AS v
+                FROM events
+                """));
+        simulator.awaitResult(cluster.executeStatement("DROP QUERY averages"));
+        runFeed("first", 5);
+        assertOutputEqualsReference(4);
+
+        assertTasksAreBalanced("first");
+    }
+
+    @Test
     void samplesEnoughRowsWithFewerReadersThanTasks() {
         cluster.startWorker("worker-3", 16);
         simulator.awaitResult(cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '24')"));
@@ -116,7 +132,7 @@ class HotKeyTest {
         LongSummaryStatistics increase = IntStream.range(0, 8)
                 .mapToLong(task -> after[task] - before[task])
                 .summaryStatistics();
-        assertThat(increase.getMax() / increase.getAverage()).isLessThan(1.5);
+        assertThat(increase.getMax() / increase.getAverage()).as("rows of the busiest task over the mean").isLessThan(1.5);
     }
 
     private void assertOutputEqualsReference(long minComparedSeconds) {
