@@ -118,12 +118,17 @@ public final class ObjectDescription {
                 entry.table().primaryKeyIndexes().stream()
                         .map(index -> columns.get(index).name())
                         .collect(Collectors.joining(", ")));
-        addProperty("rows", TableVersion.ofNewest(entry).listRows().size());
+        addProperty("rows", countRows(entry));
         if (!entry.changes().isEmpty()) {
             addProperty(
                     "valid from",
                     StatusViews.formatTime(entry.changes().getLast().timeNanos(), "the beginning"));
         }
+    }
+
+    /** Synchronized, because each call builds a copy of the table outside the read budget. */
+    private static synchronized int countRows(ReferenceEntry entry) {
+        return TableVersion.ofNewest(entry).listRows().size();
     }
 
     private void addDefinition(Definition definition) {
