@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.protocol;
 
+import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.stateless.DroppedRows;
@@ -72,10 +73,19 @@ public record QueryDiagnostics(
         return new QueryDiagnostics(stateViolations, largestStateShares, droppedRows, Map.of());
     }
 
-    public Optional<Integer> findLargestQuery() {
-        return largestStateShares.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey);
+    /** Returns the IDs of the fewest queries in {@link #largestStateShares} that have more than {@code minBytes}, or of all. */
+    public List<Integer> listLargestQueries(long minBytes) {
+        List<Integer> queryIds = new ArrayList<>();
+        long byteCount = 0;
+        for (Map.Entry<Integer, Long> share : largestStateShares.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .toList()) {
+            if (byteCount <= minBytes) {
+                queryIds.add(share.getKey());
+                byteCount += share.getValue();
+            }
+        }
+        return queryIds;
     }
 
     /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code limitBytes}. */

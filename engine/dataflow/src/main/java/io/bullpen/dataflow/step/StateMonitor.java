@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import java.util.List;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageStore;
@@ -17,6 +18,9 @@ public final class StateMonitor {
 
     /** The disk also takes the state files during a restore, and the results when a window ends. */
     private static final int DISK_BYTES_PER_STATE_BYTE = 3;
+
+    /** Exhausted memory fails queries with this fraction of the state. Each of many equal queries would otherwise cost a restart. */
+    private static final int FAILED_STATE_DIVISOR = 4;
 
     private final TaskSettings settings;
     private final Scope scope;
@@ -41,6 +45,11 @@ public final class StateMonitor {
         diagnostics = QueryDiagnostics.inspectGraph(graph, catalog, settings);
         long costMillis = scope.getElapsedMillis() - startMillis;
         dueMillis = startMillis + Math.min(INTERVAL_TO_COST_RATIO * costMillis, MAX_INTERVAL_MILLIS);
+    }
+
+    /** Measures {@code graph} at once, and returns the IDs of the queries that fail if it keeps exhausting the memory. */
+    List<Integer> listLargestQueries(TaskGraph graph, Catalog catalog) {
+        return QueryDiagnostics.inspectGraph(graph, catalog, settings).listLargestQueries(graph.getRetainedBytes() / FAILED_STATE_DIVISOR);
     }
 
     /** Returns a thread's share of the state that the worker can hold. */

@@ -126,6 +126,10 @@ public final class StepRunner {
         return graphs.findGraph().map(graph -> graph.profileQuery(queryId)).orElse(Map.of());
     }
 
+    public List<Integer> listLargestQueries(StateMonitor monitor) {
+        return graphs.findGraph().map(graph -> monitor.listLargestQueries(graph, catalog)).orElse(List.of());
+    }
+
     public void measureState(StateMonitor monitor) {
         graphs.findGraph().ifPresent(graph -> monitor.measureIfDue(graph, catalog));
     }

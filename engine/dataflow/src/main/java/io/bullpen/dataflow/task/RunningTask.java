@@ -204,6 +204,10 @@ final class RunningTask {
         return runner.profileQuery(queryId);
     }
 
+    List<Integer> listLargestQueries() {
+        return runner.listLargestQueries(stateMonitor);
+    }
+
     TaskStatus sampleStatus() {
         runner.measureState(stateMonitor);
         Map<TaskMetric, Long> metrics = counters.copyValues();

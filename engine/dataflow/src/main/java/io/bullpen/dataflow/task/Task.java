@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -42,7 +43,7 @@ public final class Task {
     private volatile @Nullable TaskStatus status;
 
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
-        scope = new Scope(thread, failure -> host.reportFailure(id, failure));
+        scope = new Scope(thread, failure -> host.reportFailure(id, attributeExhaustion(failure)));
         assignment = new TaskAssignment(id, dataflow);
         this.host = host;
         pages = host.openPageStore();
@@ -134,6 +135,20 @@ public final class Task {
     /** Returns a recent status, or null while the task is starting. */
     public @Nullable TaskStatus getStatus() {
         return status;
+    }
+
+    /** The last status can precede all of the state, because a replay rebuilds that quickly. */
+    private Throwable attributeExhaustion(Throwable failure) {
+        RunningTask started = running;
+        if (started == null || !(failure instanceof MemoryExhaustedException exhaustion) || !exhaustion.getQueryIds().isEmpty()) {
+            return failure;
+        }
+        try {
+            return exhaustion.withQueryIds(started.listLargestQueries());
+        } catch (RuntimeException | OutOfMemoryError _) {
+            // The exhaustion has interrupted an operator, and must be reported even if that cannot be measured.
+            return failure;
+        }
     }
 
     private CompletableFuture<LogWriter> openWriter(String transactionalId) {

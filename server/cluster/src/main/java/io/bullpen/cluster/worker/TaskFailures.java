@@ -54,9 +54,8 @@ final class TaskFailures {
             when !exhaustion.getQueryIds().isEmpty() -> exhaustion.getQueryIds();
             case MemoryExhaustedException _, OutOfMemoryError _ ->
                 Optional.ofNullable(lastStatus)
-                        .flatMap(status -> status.diagnostics().findLargestQuery())
-                        .stream()
-                        .toList();
+                        .map(status -> status.diagnostics().listLargestQueries(0))
+                        .orElse(List.of());
             default -> List.of();
         };
     }

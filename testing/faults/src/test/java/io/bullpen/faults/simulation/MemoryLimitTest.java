@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -69,6 +70,18 @@ class MemoryLimitTest extends ClusterFixture {
         assertThat(getGenerationNumber("small"))
                 .as("generation after the burst")
                 .isEqualTo(generation);
+        assertOutputIsCurrent("small");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether() {
+        startClusterWithQueries(IntStream.range(0, 24).mapToObj("q%d"::formatted).toList());
+        execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
+        runFeed(3000);
+        appendKeys(2000, 1000);
+        runFeed(200_000);
+
         assertOutputIsCurrent("small");
         assertOutputEqualsReference();
     }
@@ -322,8 +335,12 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     private void startClusterWithSixQueries() {
+        startClusterWithQueries(List.of("a", "b", "c", "d", "e", "f"));
+    }
+
+    private void startClusterWithQueries(List<String> names) {
         startClusterWithoutQuery("off");
-        for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+        for (String name : names) {
             execute(
                     "CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events"
                             .formatted(name, name));
