@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.cluster.control.ClusterStatus;
-import io.bullpen.catalog.RowCounts;
 import io.bullpen.dataflow.host.PlanCache;
-import io.bullpen.dataflow.protocol.QueryDiagnostics;
-import io.bullpen.dataflow.protocol.TaskMetric;
-import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.plan.table.ReferenceRows;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -70,10 +66,8 @@ class ReferenceMemoryTest extends SessionFixture {
     }
 
     private void setWorkerMemory(long byteCount) {
-        TaskStatus task = new TaskStatus(1, 1, 0, 0, List.of(), RowCounts.ZERO, Map.of(),
-                Map.of(TaskMetric.STATE_MEMORY_BYTES, byteCount), null, QueryDiagnostics.EMPTY, null);
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
-                "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))));
+                "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(), byteCount)));
     }
 
     private static String formatRange(String template, int start, int end) {

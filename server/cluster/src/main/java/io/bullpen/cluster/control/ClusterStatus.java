@@ -242,7 +242,13 @@ public record ClusterStatus(
             State state,
             boolean warming,
             long heartbeatAgeMillis,
-            List<TaskStatus> tasks) {
+            List<TaskStatus> tasks,
+            long stateMemoryBytes) {
+        /** Sets {@code stateMemoryBytes} to 0, which means unknown. */
+        public WorkerStatus(String id, String address, int threadCount, State state, boolean warming, long heartbeatAgeMillis, List<TaskStatus> tasks) {
+            this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0);
+        }
+
         public List<TaskStatus> listActiveTasks() {
             return tasks.stream().filter(task -> task.standby() == null).toList();
         }

@@ -455,7 +455,8 @@ public final class Membership {
                 state,
                 member.heartbeat.warming() && state != ClusterStatus.State.FAILED,
                 ageMillis,
-                tasks);
+                tasks,
+                worker.stateMemoryBytes());
     }
 
     private ClusterStatus.State getState(Member member) {

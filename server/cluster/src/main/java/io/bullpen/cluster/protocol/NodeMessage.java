@@ -93,8 +93,16 @@ public sealed interface NodeMessage {
     /** Tells a standby coordinator that the leader can write, and omits renewals only to save a request quota. */
     record LeaseExtension(String leaderToken) implements NodeMessage {}
 
-    /** One worker process. A later process with the same {@code id} has another {@code incarnation}. */
-    record WorkerIdentity(String id, long incarnation, String address, int threadCount) {}
+    /**
+     * One worker process. A later process with the same {@code id} has another {@code incarnation}.
+     *
+     * @param stateMemoryBytes the part of its heap that state may keep, or 0 if unknown
+     */
+    record WorkerIdentity(String id, long incarnation, String address, int threadCount, long stateMemoryBytes) {
+        public WorkerIdentity(String id, long incarnation, String address, int threadCount) {
+            this(id, incarnation, address, threadCount, 0);
+        }
+    }
 
     /**
      * Why a generation stopped on a worker, and which of its peers the worker could not reach.

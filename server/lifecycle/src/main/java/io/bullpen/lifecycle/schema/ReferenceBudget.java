@@ -4,7 +4,6 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that one edit may add to the reference tables, which every node holds in its heap. */
@@ -30,12 +29,8 @@ final class ReferenceBudget {
                 .mapToLong(entry -> entry.estimateTextBytes() + entry.estimateVersionBytes())
                 .sum();
         for (ClusterStatus.WorkerStatus worker : status.workers()) {
-            long threadBytes = worker.tasks().stream()
-                    .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, 0L))
-                    .max()
-                    .orElse(0);
-            long workerBytes = Math.max(MIN_WORKER_LIMIT_BYTES, threadBytes * worker.threadCount());
-            if (threadBytes > 0 && worker.state() != ClusterStatus.State.FAILED && workerBytes < limitBytes) {
+            long workerBytes = Math.max(MIN_WORKER_LIMIT_BYTES, worker.stateMemoryBytes());
+            if (worker.stateMemoryBytes() > 0 && worker.state() != ClusterStatus.State.FAILED && workerBytes < limitBytes) {
                 limitBytes = workerBytes;
                 limitingNode = "worker " + worker.id();
             }
