@@ -8,6 +8,8 @@ That test's scenario restarted once in 3 of 24 runs with different seeds and bur
 overdrawn by 56% to 104% before the suspension had freed anything. The page was output twice, and evicted keys once. After the restart one query was suspended, as in the other runs.
 With the larger burst of the expected failure, the small query recovers and the output equals the reference.
 
-No fix was tried. A larger overdraft would exhaust the heap instead. Steps would have to wait for memory, but a suspension needs steps to reach its cut.
+A larger overdraft would exhaust the heap instead. One fix was built and removed: while the worker had no disk and too much state, its tasks returned one step credit per 1.5 s.
+Two suspensions were then recorded in time, but the dataflow still restarted, only later. A cut is a whole timestamp, and the burst's keys all have the same one, so the suspended
+queries must hold all of them first, as in K33. The delay also took the small query's latency to 2 s in a test that had passed.
 
 With other timing, the dataflow was still `failing` 40 s after the burst. The test therefore checks the generation first.

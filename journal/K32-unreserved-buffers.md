@@ -7,7 +7,7 @@
 The account now includes the key caches and arrays of sorters, and the reordered copies of received columns. A sorter could cache 64 MB of keys, whatever the heap; the caches of a task
 are now cleared above a quarter of its share. The batch limit of L12 bounds the buffers of expressions. The cost is that state moves to disk a little earlier. It was not timed.
 
-What remains:
+Reference rows (N115), compressed batches (N116), cursors (N117) and endless restarts (K32a) have their own files. What remains:
 
 - Before these changes, a dump of mix 3 on 1 GiB had 669 MB live, with no owner above 41 MB, so no single change repairs it. That run restarted its dataflow once and was ended unfinished. It was not repeated.
 - 289 queries on 60,000 keys give each worker of 160 MiB 8.7 million keys. Their indexes and page descriptions alone would need about 105 MB, so queries are suspended, and the

@@ -1,9 +1,9 @@
 package io.bullpen.session;
 
-import java.util.IdentityHashMap;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.value.ResultCursor;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
@@ -42,7 +42,8 @@ final class ReadBudget {
     }
 
     /** Is {@link #openGrowingCursor} for a cursor that retains {@code shared}. All such cursors together hold {@code sharedMebibytes} once. */
-    <T> ResultCursor<T> openSharingCursor(Object shared, int sharedMebibytes, int mebibytes, GrowingCursorFactory<T> factory)
+    <T> ResultCursor<T> openSharingCursor(
+            Object shared, int sharedMebibytes, int mebibytes, GrowingCursorFactory<T> factory)
             throws InterruptedException {
         acquireMebibytes(mebibytes);
         ReservedCursor<T> cursor = new ReservedCursor<>(mebibytes);

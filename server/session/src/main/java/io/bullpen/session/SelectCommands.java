@@ -97,9 +97,11 @@ final class SelectCommands {
     }
 
     /** Returns a cursor that holds a reservation for {@code rows} until it is closed. */
-    ResultCursor<List<@Nullable Object>> openComputedRows(List<List<@Nullable Object>> rows) throws InterruptedException {
+    ResultCursor<List<@Nullable Object>> openComputedRows(List<List<@Nullable Object>> rows)
+            throws InterruptedException {
         return budget.openGrowingCursor(0, reservation -> {
-            reservation.accept(REFERENCE_ROUNDING_BYTES + rows.stream().mapToLong(MemoryCharge::estimateBytes).sum());
+            reservation.accept(REFERENCE_ROUNDING_BYTES
+                    + rows.stream().mapToLong(MemoryCharge::estimateBytes).sum());
             return ResultCursor.of(rows);
         });
     }
@@ -233,9 +235,13 @@ final class SelectCommands {
                         .rows());
     }
 
-    private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query) throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
+            throws InterruptedException {
         if (TimeAnalysis.hasTimeBound(query.plan())) {
-            return orderStreamRows(catalog, query, () -> createReplay(1).openAllRows(query.plan().root()));
+            return orderStreamRows(
+                    catalog,
+                    query,
+                    () -> createReplay(1).openAllRows(query.plan().root()));
         }
         TimeConditions.refusePreview(query.plan());
         if (query.limit() == null) {
@@ -244,13 +250,17 @@ final class SelectCommands {
                     "stream \"%s\" has no end; add LIMIT for a preview, bound its event time, or write CREATE QUERY name AS SELECT ..."
                             .formatted(query.plan().findStream().name()));
         }
-        return orderStreamRows(catalog, query,
+        return orderStreamRows(
+                catalog,
+                query,
                 () -> new QueryPreview(
                         log, control, namespace, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
     }
 
     /** The operators may use all of their memory, so the rows of a sort come on top of it. */
-    private ResultCursor<List<@Nullable Object>> orderStreamRows(Catalog catalog, BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows) throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> orderStreamRows(
+            Catalog catalog, BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows)
+            throws InterruptedException {
         return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
             reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20) + estimateJoinedBytes(catalog, query));
             return new OrderedRows(query, rows.openCursor(), reservation);

@@ -77,7 +77,8 @@ class ReadMemoryTest extends SessionFixture {
             openCursor("SELECT * FROM symbols", budget).close();
             execute("DROP TABLE symbols");
             loadSymbols(16_000);
-            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget)).hasMessageContaining("leave 1 MiB");
+            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget))
+                    .hasMessageContaining("leave 1 MiB");
         }
         openCursor("SELECT * FROM symbols", budget).close();
     }

@@ -8,7 +8,6 @@ import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.plan.table.ReferenceRows;
 import java.lang.ref.WeakReference;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,7 +57,9 @@ class ReferenceMemoryTest extends SessionFixture {
     }
 
     private ReferenceRows getNewestRows(PlanCache cache) {
-        return cache.getReferenceRows(control.getCatalog(), List.of(getQuery("q").query()), Long.MAX_VALUE).get("symbols");
+        return cache.getReferenceRows(
+                        control.getCatalog(), List.of(getQuery("q").query()), Long.MAX_VALUE)
+                .get("symbols");
     }
 
     private void copyRows(String table, int rowCount) throws InterruptedException {

@@ -1,9 +1,8 @@
 package io.bullpen.kafka.batch;
 
-import org.jspecify.annotations.Nullable;
-import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.LogException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decompresses one batch at a time into a reused buffer, which stays in the processor's cache while it is decoded. */
 public final class BatchDecompressor {

@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.host;
 
-import java.util.Optional;
-import java.lang.ref.WeakReference;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -12,9 +10,11 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
+import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -69,7 +69,8 @@ public final class PlanCache {
                 versions.reversed().entrySet()) {
             int count = cached.getKey().changes().size();
             ReferenceRows base = cached.getValue().get();
-            if (base != null && count < changes.size()
+            if (base != null
+                    && count < changes.size()
                     && cached.getKey().equals(new ReferenceEntry(version.table(), changes.subList(0, count)))) {
                 return version.applyChanges(base, changes.subList(count, changes.size()));
             }

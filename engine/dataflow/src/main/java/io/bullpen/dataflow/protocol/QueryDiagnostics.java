@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.protocol;
 
-import java.util.ArrayList;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.runtime.stateless.DroppedRows;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

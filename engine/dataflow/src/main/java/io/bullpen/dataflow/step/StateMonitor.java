@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.step;
 
-import java.util.List;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Scope;
+import java.util.List;
 
 /**
  * Measures the state of a task's graph. That visits every operator of every query, so the interval between two
@@ -49,7 +49,8 @@ public final class StateMonitor {
 
     /** Measures {@code graph} at once, and returns the IDs of the queries that fail if it keeps exhausting the memory. */
     List<Integer> listLargestQueries(TaskGraph graph, Catalog catalog) {
-        return QueryDiagnostics.inspectGraph(graph, catalog, settings).listLargestQueries(graph.getRetainedBytes() / FAILED_STATE_DIVISOR);
+        return QueryDiagnostics.inspectGraph(graph, catalog, settings)
+                .listLargestQueries(graph.getRetainedBytes() / FAILED_STATE_DIVISOR);
     }
 
     /** Returns a thread's share of the state that the worker can hold. */

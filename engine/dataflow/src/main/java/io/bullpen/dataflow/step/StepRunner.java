@@ -127,7 +127,9 @@ public final class StepRunner {
     }
 
     public List<Integer> listLargestQueries(StateMonitor monitor) {
-        return graphs.findGraph().map(graph -> monitor.listLargestQueries(graph, catalog)).orElse(List.of());
+        return graphs.findGraph()
+                .map(graph -> monitor.listLargestQueries(graph, catalog))
+                .orElse(List.of());
     }
 
     public void measureState(StateMonitor monitor) {

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -9,6 +8,7 @@ import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -140,7 +140,9 @@ public final class Task {
     /** The last status can precede all of the state, because a replay rebuilds that quickly. */
     private Throwable attributeExhaustion(Throwable failure) {
         RunningTask started = running;
-        if (started == null || !(failure instanceof MemoryExhaustedException exhaustion) || !exhaustion.getQueryIds().isEmpty()) {
+        if (started == null
+                || !(failure instanceof MemoryExhaustedException exhaustion)
+                || !exhaustion.getQueryIds().isEmpty()) {
             return failure;
         }
         try {

@@ -2,11 +2,11 @@ package io.bullpen.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.cli.local.Role;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchDecompressor;
 import io.bullpen.kafka.batch.IncomingBatch;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.cli.local.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,10 +29,12 @@ class CompressedBatchTest {
     void refusesABatchThatWouldExhaustTheHeap(String mebibytes, String expectedOutput) throws IOException {
         List<String> command = new ArrayList<>(Role.COORDINATOR.listJavaOptions());
         command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-Xmx64m", "-cp", System.getProperty("java.class.path"), BatchReader.class.getName(), mebibytes));
+        command.addAll(List.of(
+                "-Xmx64m", "-cp", System.getProperty("java.class.path"), BatchReader.class.getName(), mebibytes));
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8)).contains(expectedOutput);
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains(expectedOutput);
     }
 
     static final class BatchReader {

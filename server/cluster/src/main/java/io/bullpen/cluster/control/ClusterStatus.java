@@ -245,7 +245,14 @@ public record ClusterStatus(
             List<TaskStatus> tasks,
             long stateMemoryBytes) {
         /** Sets {@code stateMemoryBytes} to 0, which means unknown. */
-        public WorkerStatus(String id, String address, int threadCount, State state, boolean warming, long heartbeatAgeMillis, List<TaskStatus> tasks) {
+        public WorkerStatus(
+                String id,
+                String address,
+                int threadCount,
+                State state,
+                boolean warming,
+                long heartbeatAgeMillis,
+                List<TaskStatus> tasks) {
             this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0);
         }
 

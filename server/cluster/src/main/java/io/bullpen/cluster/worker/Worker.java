@@ -82,7 +82,11 @@ public final class Worker implements AutoCloseable {
             long warmUpLimitMillis) {
         long incarnation = environment.scheduler().getEpochMillis();
         identity = new NodeMessage.WorkerIdentity(
-                id, incarnation, environment.transport().getAddress(), threadCount, settings.getMaxResidentBytes() * threadCount);
+                id,
+                incarnation,
+                environment.transport().getAddress(),
+                threadCount,
+                settings.getMaxResidentBytes() * threadCount);
         this.environment = environment;
         taskThreads = new TaskThreads(threadCount, threadFactory);
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());

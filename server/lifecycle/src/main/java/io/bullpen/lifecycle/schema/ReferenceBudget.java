@@ -30,7 +30,9 @@ final class ReferenceBudget {
                 .sum();
         for (ClusterStatus.WorkerStatus worker : status.workers()) {
             long workerBytes = Math.max(MIN_WORKER_LIMIT_BYTES, worker.stateMemoryBytes());
-            if (worker.stateMemoryBytes() > 0 && worker.state() != ClusterStatus.State.FAILED && workerBytes < limitBytes) {
+            if (worker.stateMemoryBytes() > 0
+                    && worker.state() != ClusterStatus.State.FAILED
+                    && workerBytes < limitBytes) {
                 limitBytes = workerBytes;
                 limitingNode = "worker " + worker.id();
             }

@@ -38,9 +38,11 @@ public final class ReferenceChanges {
             Function<TableVersion, RowEdit> editor,
             Function<StreamEntry, StreamTail> tails) {
         ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
-        ReferenceBudget budget = new ReferenceBudget(context.catalog(), context.control().getStatus());
+        ReferenceBudget budget =
+                new ReferenceBudget(context.catalog(), context.control().getStatus());
         try {
-            RowEdit edit = editor.apply(new TableVersion(entry.table(), entry.computeRows(Long.MAX_VALUE), budget::reserveBytes));
+            RowEdit edit = editor.apply(
+                    new TableVersion(entry.table(), entry.computeRows(Long.MAX_VALUE), budget::reserveBytes));
             budget.reserveBytes(edit.estimateBytes());
             return recordEdit(context, entry, edit, tails).whenComplete((_, _) -> budget.releaseBytes());
         } catch (RuntimeException failure) {

@@ -28,8 +28,12 @@ public record RowEdit(
 
     /** Estimates the heap that this edit adds on a node, while the previous version is still in use. */
     long estimateBytes() {
-        return deletedRows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum()
-                + insertedRows.stream().mapToLong(RowEdit::estimateInsertionBytes).sum();
+        return deletedRows.stream()
+                        .mapToLong(ReferenceEntry::estimateTextRowBytes)
+                        .sum()
+                + insertedRows.stream()
+                        .mapToLong(RowEdit::estimateInsertionBytes)
+                        .sum();
     }
 
     public static long estimateInsertionBytes(List<?> row) {

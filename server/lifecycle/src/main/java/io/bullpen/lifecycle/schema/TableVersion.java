@@ -1,10 +1,10 @@
 package io.bullpen.lifecycle.schema;
 
-import java.util.function.LongConsumer;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

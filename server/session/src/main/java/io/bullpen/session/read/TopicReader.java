@@ -1,9 +1,9 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.SqlState;
 import io.bullpen.data.QueryException;
-import io.bullpen.environment.log.LogException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.OffsetRange;

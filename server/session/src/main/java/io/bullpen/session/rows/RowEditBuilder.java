@@ -1,7 +1,6 @@
 package io.bullpen.session.rows;
 
 import io.bullpen.catalog.ReferenceEntry;
-import java.util.function.LongConsumer;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one edit of a table and enforces its primary key and {@code NOT NULL} constraints. Deletions come first. */

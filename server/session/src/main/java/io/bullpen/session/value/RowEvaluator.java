@@ -1,6 +1,5 @@
 package io.bullpen.session.value;
 
-import java.util.function.Consumer;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +32,16 @@ public final class RowEvaluator {
     }
 
     /** Passes each row's values to {@code target}, before it computes the next batch. */
-    public static void evaluateRows(ResultTable input, List<Expression> expressions, Consumer<List<@Nullable Object>> target) {
+    public static void evaluateRows(
+            ResultTable input, List<Expression> expressions, Consumer<List<@Nullable Object>> target) {
         Map<String, Vector> vectorsByName = new HashMap<>();
         BufferPool pool = new BufferPool();
         pool.getStringResults().setHardLimit(() -> MAX_STRING_BYTES);
         ExpressionScope scope = new ExpressionScope(
                 column -> () -> Objects.requireNonNull(vectorsByName.get(((ColumnReference) column).name())), pool);
         List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
-        scope.addConsumer(rowCount -> IntStream.range(0, rowCount).forEach(row -> target.accept(readRow(readers, row))));
+        scope.addConsumer(
+                rowCount -> IntStream.range(0, rowCount).forEach(row -> target.accept(readRow(readers, row))));
         for (int start = 0; start < input.rows().size(); start += Vector.BATCH_CAPACITY) {
             List<List<@Nullable Object>> batch = input.rows()
                     .subList(

@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.expectation.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
@@ -10,6 +9,7 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -132,7 +132,9 @@ class HotKeyTest {
         LongSummaryStatistics increase = IntStream.range(0, 8)
                 .mapToLong(task -> after[task] - before[task])
                 .summaryStatistics();
-        assertThat(increase.getMax() / increase.getAverage()).as("rows of the busiest task over the mean").isLessThan(1.5);
+        assertThat(increase.getMax() / increase.getAverage())
+                .as("rows of the busiest task over the mean")
+                .isLessThan(1.5);
     }
 
     private void assertOutputEqualsReference(long minComparedSeconds) {

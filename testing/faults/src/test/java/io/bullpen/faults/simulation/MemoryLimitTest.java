@@ -1,6 +1,5 @@
 package io.bullpen.faults.simulation;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,7 +76,8 @@ class MemoryLimitTest extends ClusterFixture {
 
     @Test
     void stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether() {
-        startClusterWithQueries(IntStream.range(0, 24).mapToObj("q%d"::formatted).toList());
+        startClusterWithQueries(
+                IntStream.range(0, 24).mapToObj("q%d"::formatted).toList());
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
         runFeed(3000);
         appendKeys(2000, 1000);
