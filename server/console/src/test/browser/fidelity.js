@@ -162,6 +162,16 @@ testPage("distinct keys have distinct series", "sql", async (page) => {
   await waitForText(page, ".toolbar", "Rows that repeat a time in their series: 1");
 });
 
+testPage("a date is a key unless it is the only time", "sql", async (page) => {
+  const expiry = "CASE WHEN id = 0 THEN DATE '2027-03-19' ELSE DATE '2027-06-18' END AS expiry";
+  await drawResult(page, `SELECT ${expiry}, ${TIME} AS t, 1 AS v FROM points WHERE id < 2`, "Line chart", 2);
+  await page.getByLabel("expiry", { exact: true }).uncheck();
+  await waitForText(page, ".toolbar", "Rows that repeat a time in their series: 1");
+  await drawResult(page, `SELECT ${expiry}, 1 AS v FROM points WHERE id < 3`, "Line chart", 3);
+  await waitForText(page, ".toolbar", "Rows that repeat a time in their series: 1");
+  assert.equal(await page.getByLabel("expiry", { exact: true }).count(), 0);
+});
+
 testPage("hidden series is shown in the next result", "sql", async (page) => {
   const sql = "SELECT point_time, CASE WHEN id < 2 THEN 'first' ELSE 'second' END AS s, id FROM points WHERE id <";
   await drawResult(page, `${sql} 4`, "Line chart", 4);

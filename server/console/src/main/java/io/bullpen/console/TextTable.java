@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows in PostgreSQL's text form, because a JavaScript number cannot hold every BIGINT or DECIMAL. */
 record TextTable(List<TextColumn> columns, List<List<@Nullable String>> rows) {
-    record TextColumn(String name, TypeKind type) {}
+    record TextColumn(String name, String type) {}
 
     static TextTable of(List<Column> columns, List<List<@Nullable Object>> rows) {
         return new TextTable(
                 columns.stream()
                         .map(column ->
-                                new TextColumn(column.name(), column.type().kind()))
+                                new TextColumn(column.name(), column.type().isDate() ? "DATE" : column.type().kind().name()))
                         .toList(),
                 rows.stream().map(row -> formatRow(columns, row)).toList());
     }

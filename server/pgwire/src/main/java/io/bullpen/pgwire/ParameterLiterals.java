@@ -26,7 +26,7 @@ final class ParameterLiterals {
 
     private static final Instant BINARY_EPOCH = Instant.EPOCH.plus(WireType.EPOCH_MICROS, ChronoUnit.MICROS);
 
-    /** JDBC's setDate appends the client's offset, which does not change the date. */
+    /** JDBC's setDate appends the client's offset, which changes only a timestamp with a time zone. */
     private static final Pattern DATE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)( [+-][\\d:]+)?");
 
     private static final Pattern OFFSET = Pattern.compile("(:[\\d.]++)[+-][\\d:]++$");
@@ -128,7 +128,8 @@ final class ParameterLiterals {
             var _ = ValueText.parseTimestamp(text);
             isDate = date.lookingAt();
         }
-        long epochNanos = ValueText.parseTimestamp(isDate ? date.group(1) : text);
+        String localMidnight = isDate && type == WireType.TIMESTAMPTZ && date.group(2) != null ? " 00:00:00" + date.group(2).strip() : "";
+        long epochNanos = ValueText.parseTimestamp(isDate ? date.group(1) + localMidnight : text);
         return isDate && type == WireType.DATE
                 ? "DATE '" + ValueText.formatValue(epochNanos, SqlType.DATE) + "'"
                 : "TIMESTAMP '" + ValueText.formatTimestamp(epochNanos) + "'";

@@ -264,4 +264,33 @@ class PreparedStatementTest {
         select.setObject(1, text, Types.OTHER);
         assertThat(readValue(select.executeQuery())).isEqualTo("1");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GREATEST(0, n, ?)                                   | numeric
+            CASE WHEN i = 0 THEN 0 WHEN i = 1 THEN ? ELSE n END | numeric
+            i IN (1.5, ?)                                       | numeric
+            COALESCE(?, CAST(ts AS DATE), ts)                   | timestamp
+            """)
+    void infersTheCommonTypeOfTheOtherOperands(String expression, String expectedType) throws SQLException {
+        assertThat(connection.prepareStatement("SELECT " + expression + " FROM t").getParameterMetaData().getParameterTypeName(1))
+                .isEqualTo(expectedType);
+    }
+
+    /** The value is what {@code setDate} sends in Tokyo. */
+    @Test
+    void appliesTheOffsetOfADateInAZonedTimestampParameter() throws SQLException {
+        keepsTheInferredType("SELECT EXTRACT(HOUR FROM ?::timestamptz)", "2020-01-02 +09", BigDecimal.valueOf(15));
+        keepsTheInferredType("SELECT EXTRACT(MINUTE FROM ?::timestamptz)", "2020-01-02 +05:30", BigDecimal.valueOf(30));
+    }
+
+    @Test
+    void restoresTheSettingsOfABlockThatIsRolledBack() throws SQLException {
+        execute("BEGIN; SET default_transaction_read_only = on; COMMIT");
+        execute("BEGIN; SET default_transaction_read_only = off");
+        assertThatThrownBy(() -> execute("TRUNCATE t")).hasMessageContaining("read-only");
+
+        execute("ROLLBACK");
+        assertThatThrownBy(() -> execute("TRUNCATE t")).hasMessageContaining("read-only");
+    }
 }

@@ -43,6 +43,7 @@ final class SessionSettings {
     private final Map<Setting, String> startupValues = new EnumMap<>(Setting.class);
     private final Map<Setting, String> sessionValues = new EnumMap<>(Setting.class);
     private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
+    private Map<Setting, String> sessionValuesAtBegin = Map.of();
     private boolean inTransactionBlock;
     private boolean hasProposedLocalZone;
 
@@ -75,7 +76,20 @@ final class SessionSettings {
     }
 
     void beginBlock() {
+        if (!inTransactionBlock) {
+            sessionValuesAtBegin = Map.copyOf(sessionValues);
+            if (isReadOnly()) {
+                // A later change of the default must not make this block writable.
+                localValues.put(Setting.TRANSACTION_READ_ONLY, getValue(Setting.TRANSACTION_READ_ONLY));
+            }
+        }
         inTransactionBlock = true;
+    }
+
+    /** Undoes the assignments since the last block began. */
+    void restoreValues() {
+        sessionValues.clear();
+        sessionValues.putAll(sessionValuesAtBegin);
     }
 
     void endBlock() {

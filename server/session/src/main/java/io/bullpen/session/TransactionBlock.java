@@ -81,6 +81,7 @@ final class TransactionBlock {
         boolean wasOpen = settings.isInTransactionBlock();
         endBlock();
         if (wasOpen) {
+            settings.restoreValues();
             requireNoChanges(changeCountAtBegin, "BEGIN");
         }
     }

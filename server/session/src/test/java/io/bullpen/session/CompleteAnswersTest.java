@@ -350,6 +350,7 @@ class CompleteAnswersTest extends SessionFixture {
     @Test
     void joinsAReferenceTableAtTheEventTimeOfItsLeftSide() throws InterruptedException {
         appendTrade(0, ORIGIN_MILLIS + 10_000);
+        appendTrade(0, ORIGIN_MILLIS + 16_000);
         execute(CREATE_SYMBOLS + "; INSERT INTO symbols VALUES ('A', 'old', 1)");
         var change = new ReferenceEntry.Change(
                 toNanos(ORIGIN_MILLIS + 12_000), false, List.of(), List.of(List.of("A", "new", "1")));
@@ -360,5 +361,27 @@ class CompleteAnswersTest extends SessionFixture {
 
         assertThat(queryRows(select.formatted(lookup, delayed))).containsExactly("old");
         assertThat(queryRows(select.formatted(delayed, lookup))).containsExactly("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LIMIT 100", "WHERE t >= '2027-01-07 00:00:00'"})
+    void returnsNoRowsThatDependOnTimesAfterTheNewestRecord(String clause) throws InterruptedException {
+        for (int second : List.of(0, 3, 10)) {
+            appendTrade(second % 2, ORIGIN_MILLIS + second * 1000L);
+        }
+        String filled = """
+                SELECT window_start AS t, window_time, COUNT(*) AS n
+                FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '2' SECOND, GAP_FILL => INTERVAL '1' MINUTE)
+                GROUP BY symbol, window_start, window_end, window_time""";
+        String nested = """
+                WITH bars AS (%s) SELECT window_start AS t, COUNT(*) AS n
+                FROM TUMBLE(TABLE bars, DESCRIPTOR(window_time), INTERVAL '1' MINUTE) GROUP BY window_start, window_end""".formatted(filled);
+        String unmatched = """
+                SELECT l.ts AS t, SECOND(l.ts) AS n FROM trades l LEFT JOIN trades r
+                ON l.symbol = r.symbol AND r.ts > l.ts AND r.ts <= l.ts + INTERVAL '5' SECOND WHERE r.ts IS NULL""";
+
+        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(filled, clause))).containsExactly("1", "1", "0", "0", "0", "1");
+        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(nested, clause))).containsExactly("6");
+        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(unmatched, clause))).containsExactly("3");
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.data.Column;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -89,9 +90,17 @@ class DocumentedExamplesTest extends SessionFixture {
 
     private List<String> computeExpectedRows(SqlText query) {
         LogicalPlan plan = QueryTranslator.translateQuery(query, CatalogLookup.listTables(control.catalog));
+        // Filled windows end with the minute of the newest record.
+        long watermarkNanos = plan.listNodes(GapFillNode.class).isEmpty() ? Long.MAX_VALUE : toNanos(0);
+        // A trade whose join delay ends after the newest record has no result yet.
+        Map<String, List<EventRow>> decidedRows = new HashMap<>(rowsByStream);
+        List<EventRow> trades = rowsByStream.get("trades");
+        long lastNanos = trades.getLast().timeNanos() - plan.root().getDelayNanos();
+        decidedRows.put("trades", trades.stream().filter(row -> row.timeNanos() <= lastNanos).toList());
         return ReferenceExecutor.of(plan)
+                .withWatermark(watermarkNanos)
                 .withReference(CatalogLookup.requireReference(control.catalog, "symbols"))
-                .executeRows(rowsByStream)
+                .executeRows(decidedRows)
                 .rows()
                 .stream()
                 .map(row -> formatRow(plan.columns(), row))

@@ -75,12 +75,16 @@ class SeveralStreamsStatementsTest extends SessionFixture {
     }
 
     @Test
-    void previewsTheRowsThatAJoinStillHolds() throws InterruptedException {
-        appendTrade(0, -2_000);
-
-        assertThat(queryRows("""
+    void previewsAnUnmatchedRowOnceTheNewestRecordEndsItsInterval() throws InterruptedException {
+        String preview = """
                 SELECT t.symbol, q.bid FROM trades t LEFT JOIN quotes q
-                ON t.symbol = q.symbol AND q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' HOUR LIMIT 5""")).containsExactly("A|NULL");
+                ON t.symbol = q.symbol AND q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' HOUR LIMIT 5""";
+        appendTrade(0, -3_602_000);
+        appendTrade(0, -2_001);
+        assertThat(queryRows(preview)).isEmpty();
+
+        appendTrade(0, -2_000);
+        assertThat(queryRows(preview)).containsExactly("A|NULL");
     }
 
     @Test

@@ -117,7 +117,13 @@ final class Coercions {
         }
         String description = "each operand of " + operator;
         String expected = "compatible with " + type;
+        // A driver converts a value to the parameter's type, so that must hold the values of all operands.
+        InferredParameter parameter = InferredParameter.of(operands.stream()
+                .map(Expression::type)
+                .filter(other -> TypeRules.areCompatible(other, type))
+                .reduce(type, TypeRules::deriveCommonType));
         return operands.stream()
+                .map(operand -> ParameterInference.resolvePlaceholder(operand, parameter))
                 .map(operand -> requireCompatible(operand, type, description, expected))
                 .toList();
     }

@@ -6,6 +6,7 @@ import {
   createLineOption,
   createResultTable,
   describeTimeColumn,
+  findTimeIndex,
   groupPoints,
   isDefaultKey,
 } from "./results.js";
@@ -58,8 +59,10 @@ export class ResultView {
     this.#changed = true;
     this.#table.replaceChildren();
     clearChart(this.#chart);
+    const timeIndex = findTimeIndex(columns);
     const indexes = [...columns.keys()].filter(
-      (index) => columns[index].type !== "TIMESTAMP" && columns[index].name !== "bullpen_position",
+      (index) =>
+        index !== timeIndex && columns[index].type !== "TIMESTAMP" && columns[index].name !== "bullpen_position",
     );
     this.#keyIndexes = new Set(indexes.filter((index) => isDefaultKey(columns, index)));
     this.#keyColumns.replaceChildren("Key columns:", ...indexes.map((index) => this.#createKeyCheckbox(index)));

@@ -23,11 +23,12 @@ export function isDefaultKey(columns, index) {
     const [timeIndex, lastNumericIndex] = [findTimeIndex(columns), columns.findLastIndex(isNumeric)];
     return /(^|_)(id|key)$/i.test(name) ? index < lastNumericIndex : index < timeIndex && timeIndex < lastNumericIndex;
   }
-  return type === "VARCHAR";
+  return type === "VARCHAR" || (type === "DATE" && index !== findTimeIndex(columns));
 }
 
-function findTimeIndex(columns) {
-  return columns.findIndex((column) => column.type === "TIMESTAMP");
+export function findTimeIndex(columns) {
+  const types = columns.map((column) => column.type);
+  return types.indexOf(types.includes("TIMESTAMP") ? "TIMESTAMP" : "DATE");
 }
 
 /** Different values have different texts, also when several are joined. */

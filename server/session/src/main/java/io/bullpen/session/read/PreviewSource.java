@@ -36,6 +36,7 @@ final class PreviewSource implements AutoCloseable {
     private final RowChunk stagedChunk;
     private final SequenceLayout sequences;
     private final List<OffsetRange> ranges;
+    private final List<SourcePoint> startPoints;
     private final TimeRange times;
     private final boolean requiresAllRecords;
     private final PartitionWatermark[] watermarks;
@@ -57,6 +58,7 @@ final class PreviewSource implements AutoCloseable {
             boolean requiresAllRecords) {
         this.requiresAllRecords = requiresAllRecords;
         this.ranges = ranges;
+        this.startPoints = startPoints;
         this.times = times;
         classifier = new RecordClassifier(
                 input.catalog().getStream(input.table().name()).withTable(input.table()));
@@ -95,6 +97,23 @@ final class PreviewSource implements AutoCloseable {
     /** Returns the highest time of a row, or {@code Long.MIN_VALUE} if the partition had none. */
     long getMaxTimeNanos(int partition) {
         return maxTimes[partition];
+    }
+
+    /** Reads the ranges separately, without retaining rows, and returns the highest time of a row or below a watermark. */
+    long findNewestNanos() throws InterruptedException {
+        if (times.hasEnd()) {
+            return times.lastNanos();
+        }
+        try (var scan = new PreviewSource(input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
+            while (!scan.isFinished()) {
+                if (Thread.interrupted()) {
+                    throw new InterruptedException();
+                }
+                scan.fetchRows();
+            }
+            long watermarkNanos = Arrays.stream(scan.watermarks).mapToLong(PartitionWatermark::getNanos).reduce(Long.MIN_VALUE + 1, Math::max);
+            return Arrays.stream(scan.maxTimes).reduce(watermarkNanos - 1, Math::max);
+        }
     }
 
     void fetchRows() throws InterruptedException {

@@ -59,9 +59,14 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         notices.accept(describeRanges(plan, ranges, startNanos));
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
         var filtered = new LogicalPlan((ProjectNode) KeyPushdown.pushFilters(plan.root()), plan.columns());
-        dataflow = new LocalDataflow(filtered, startNanos, control.getCatalog());
         output = new LocalOutput(plan.columns(), ErrorRecord::failStatement);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
+        try {
+            dataflow = new LocalDataflow(OpenEndLimit.limitPlan(filtered, sources), startNanos, control.getCatalog());
+        } catch (InterruptedException | RuntimeException e) {
+            sources.forEach(PreviewSource::close);
+            throw e;
+        }
         maxMebibytes = MAX_MEBIBYTES;
         sortsByTime = false;
         fetchPausesMillis = () -> 0;

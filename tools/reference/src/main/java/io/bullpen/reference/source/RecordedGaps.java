@@ -59,7 +59,10 @@ public record RecordedGaps(Catalog catalog) {
         for (Map.Entry<Integer, List<Long>> offsets : gap.resultOffsets().entrySet()) {
             QueryEntry entry = catalog.queries().get(offsets.getKey());
             if (entry != null && entry.topic().equals(topic)) {
-                return offsets.getValue();
+                // The offsets of a deleted topic do not apply to its successor.
+                boolean deleted = catalog.failures().stream()
+                        .anyMatch(failure -> failure.topicDeleted() && failure.topic().equals(topic) && failure.lastVersionId() >= offsets.getKey());
+                return deleted ? List.of() : offsets.getValue();
             }
         }
         return gap.sideOutputOffsets().getOrDefault(topic, List.of());

@@ -3,6 +3,7 @@ package io.bullpen.reference.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -329,6 +330,17 @@ class OutputVerifierTest {
     }
 
     @Test
+    void ignoresTheOffsetsOfAGapInATopicThatWasDeletedAfterIt() {
+        input.applyChange(new SourceGap("trades", "lost", 0, 0, Map.of(1, List.of(2L, 0L)), Map.of(), List.of(0L, 0L), false, List.of()));
+        input.applyChange(input.getCatalog().queries().get(1).withEnd(0, null));
+        recordDeletion(/* completePartition= */ -1, /* lastVersionId= */ 1);
+        input.addQuery("prices", PRICES, 0, QueryEntry.NO_END);
+        commitOutput("9 10 11 12");
+
+        assertThat(verifyOutput(VerificationOptions.IN_MEMORY).formatText()).contains("4 rows", "equals the reference");
+    }
+
+    @Test
     void failsIfAnOpenTransactionHidesStoredOutput() {
         commitOutput("9 10 11 12");
         RecordStore store = new RecordStore() {
@@ -555,11 +567,15 @@ class OutputVerifierTest {
 
     /** In the deleted topic of {@code prices}, {@code completePartition} had all rows, and the other one had none. */
     private void recordDeletion(int completePartition) {
+ recordDeletion(completePartition, 0);
+}
+
+private void recordDeletion(int completePartition, int lastVersionId) {
         input.applyChange(new QueryFailure(
                 "bullpen.results.prices",
                 "its topic was deleted",
                 0,
-                0,
+                lastVersionId,
                 /* topicDeleted= */ true,
                 IntStream.range(-1, 2)
                         .mapToObj(output -> Position.atTime(output == completePartition ? 900_000_000 : 0))
