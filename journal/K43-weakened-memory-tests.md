@@ -1,7 +1,7 @@
 # K43: Memory tests were given larger heaps and less input
 
 - State: partly fixed
-- Test: expected failures `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true`
+- Test: `VerifierMemoryTest`; `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true`
 - Found by: the project's own record
 
 Each test has its original heap, input and verification again. Each result is one run on a machine at three times its capacity.
@@ -14,7 +14,10 @@ Each test has its original heap, input and verification again. Each result is on
 | mix 3 | 1 GiB instead of 3,328 MiB, its first feed, and all keys | the same command was ended unfinished; see K32 |
 | the fault test | `ExitOnOutOfMemoryError` on workers | not run |
 
-The first two runs preceded the fix of K36. What fills the verifier's heap was not examined.
+The first two runs preceded the fix of K36. Two things filled the verifier's heap:
+
+- The sample of 20 queries had under 10,000 rows, so it grew to all 300, and each kept up to 2,048 unmatched rows of any size. Beyond 256 KiB for each topic, a long value is now kept as its SHA-256 digest, and a long key always is.
+- The boxed state of one query with 1.7 million keys exceeds 1 GiB. Such a query is now compared in 4 to 64 shards of its keys, at the cost of one pass each. A query with a join or several keyed operators still has to fit.
 
 `SmallHeapTest` now runs `verify` as a process with the test's own heap size, because its `OutOfMemoryError` ended the JVM of all tests.
 The five long cases stay outside CI, as they were from their first commit. One of them alone takes ten minutes.

@@ -1,7 +1,6 @@
 package io.bullpen.console;
 
 import io.bullpen.data.Column;
-import io.bullpen.data.TypeKind;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +13,11 @@ record TextTable(List<TextColumn> columns, List<List<@Nullable String>> rows) {
     static TextTable of(List<Column> columns, List<List<@Nullable Object>> rows) {
         return new TextTable(
                 columns.stream()
-                        .map(column ->
-                                new TextColumn(column.name(), column.type().isDate() ? "DATE" : column.type().kind().name()))
+                        .map(column -> new TextColumn(
+                                column.name(),
+                                column.type().isDate()
+                                        ? "DATE"
+                                        : column.type().kind().name()))
                         .toList(),
                 rows.stream().map(row -> formatRow(columns, row)).toList());
     }

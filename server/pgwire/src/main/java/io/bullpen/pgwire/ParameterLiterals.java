@@ -128,7 +128,9 @@ final class ParameterLiterals {
             var _ = ValueText.parseTimestamp(text);
             isDate = date.lookingAt();
         }
-        String localMidnight = isDate && type == WireType.TIMESTAMPTZ && date.group(2) != null ? " 00:00:00" + date.group(2).strip() : "";
+        String localMidnight = isDate && type == WireType.TIMESTAMPTZ && date.group(2) != null
+                ? " 00:00:00" + date.group(2).strip()
+                : "";
         long epochNanos = ValueText.parseTimestamp(isDate ? date.group(1) + localMidnight : text);
         return isDate && type == WireType.DATE
                 ? "DATE '" + ValueText.formatValue(epochNanos, SqlType.DATE) + "'"

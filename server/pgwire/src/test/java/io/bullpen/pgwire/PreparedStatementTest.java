@@ -273,7 +273,10 @@ class PreparedStatementTest {
             COALESCE(?, CAST(ts AS DATE), ts)                   | timestamp
             """)
     void infersTheCommonTypeOfTheOtherOperands(String expression, String expectedType) throws SQLException {
-        assertThat(connection.prepareStatement("SELECT " + expression + " FROM t").getParameterMetaData().getParameterTypeName(1))
+        assertThat(connection
+                        .prepareStatement("SELECT " + expression + " FROM t")
+                        .getParameterMetaData()
+                        .getParameterTypeName(1))
                 .isEqualTo(expectedType);
     }
 

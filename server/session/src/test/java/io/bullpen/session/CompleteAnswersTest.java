@@ -380,8 +380,10 @@ class CompleteAnswersTest extends SessionFixture {
                 SELECT l.ts AS t, SECOND(l.ts) AS n FROM trades l LEFT JOIN trades r
                 ON l.symbol = r.symbol AND r.ts > l.ts AND r.ts <= l.ts + INTERVAL '5' SECOND WHERE r.ts IS NULL""";
 
-        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(filled, clause))).containsExactly("1", "1", "0", "0", "0", "1");
+        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(filled, clause)))
+                .containsExactly("1", "1", "0", "0", "0", "1");
         assertThat(queryRows("SELECT n FROM (%s) %s".formatted(nested, clause))).containsExactly("6");
-        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(unmatched, clause))).containsExactly("3");
+        assertThat(queryRows("SELECT n FROM (%s) %s".formatted(unmatched, clause)))
+                .containsExactly("3");
     }
 }

@@ -3,9 +3,9 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.data.Column;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.reference.execution.EventRow;
@@ -96,7 +96,9 @@ class DocumentedExamplesTest extends SessionFixture {
         Map<String, List<EventRow>> decidedRows = new HashMap<>(rowsByStream);
         List<EventRow> trades = rowsByStream.get("trades");
         long lastNanos = trades.getLast().timeNanos() - plan.root().getDelayNanos();
-        decidedRows.put("trades", trades.stream().filter(row -> row.timeNanos() <= lastNanos).toList());
+        decidedRows.put(
+                "trades",
+                trades.stream().filter(row -> row.timeNanos() <= lastNanos).toList());
         return ReferenceExecutor.of(plan)
                 .withWatermark(watermarkNanos)
                 .withReference(CatalogLookup.requireReference(control.catalog, "symbols"))

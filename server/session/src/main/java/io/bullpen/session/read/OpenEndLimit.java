@@ -2,6 +2,8 @@ package io.bullpen.session.read;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
@@ -11,7 +13,6 @@ import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
-import io.bullpen.plan.expression.Window; import io.bullpen.plan.expression.WindowGrid; 
 import java.util.List;
 
 /**
@@ -38,7 +39,8 @@ record OpenEndLimit(long newestNanos) {
     }
 
     private LogicalNode limitNode(LogicalNode node) {
-        LogicalNode limited = node.withInputs(node.getInputs().stream().map(this::limitNode).toList());
+        LogicalNode limited =
+                node.withInputs(node.getInputs().stream().map(this::limitNode).toList());
         return node instanceof GapFillNode || awaitsMatches(node)
                 ? new FilterNode(limited, new TimeRange(Long.MIN_VALUE, computeLastNanos(node)).toPredicate())
                 : limited;
@@ -46,7 +48,10 @@ record OpenEndLimit(long newestNanos) {
 
     /** Returns the time of the last result of {@code node} that the records so far determine, including open windows. */
     private long computeLastNanos(LogicalNode node) {
-        long inputNanos = node.getInputs().stream().mapToLong(this::computeLastNanos).max().orElse(newestNanos);
+        long inputNanos = node.getInputs().stream()
+                .mapToLong(this::computeLastNanos)
+                .max()
+                .orElse(newestNanos);
         return switch (node) {
             case WindowAggregateNode aggregate -> computeLastWindowNanos(aggregate.window(), inputNanos);
             case RowTopNNode topN -> computeLastWindowNanos(topN.window(), inputNanos);

@@ -104,14 +104,17 @@ final class PreviewSource implements AutoCloseable {
         if (times.hasEnd()) {
             return times.lastNanos();
         }
-        try (var scan = new PreviewSource(input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
+        try (var scan = new PreviewSource(
+                input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
             while (!scan.isFinished()) {
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
                 }
                 scan.fetchRows();
             }
-            long watermarkNanos = Arrays.stream(scan.watermarks).mapToLong(PartitionWatermark::getNanos).reduce(Long.MIN_VALUE + 1, Math::max);
+            long watermarkNanos = Arrays.stream(scan.watermarks)
+                    .mapToLong(PartitionWatermark::getNanos)
+                    .reduce(Long.MIN_VALUE + 1, Math::max);
             return Arrays.stream(scan.maxTimes).reduce(watermarkNanos - 1, Math::max);
         }
     }

@@ -194,7 +194,11 @@ public final class Replay {
                 sources.add(openSource(table, Objects.requireNonNull(timesByStream.get(table.name())), origin));
                 sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
             }
-            LocalDataflow dataflow = LocalDataflow.createForReplay(outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources), startNanos, control.getCatalog(), firstNanos);
+            LocalDataflow dataflow = LocalDataflow.createForReplay(
+                    outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources),
+                    startNanos,
+                    control.getCatalog(),
+                    firstNanos);
             long endNanos = outputTimes.hasEnd() ? outputTimes.lastNanos() + 1 : Long.MAX_VALUE;
             return new QueryPreview(
                     plan,

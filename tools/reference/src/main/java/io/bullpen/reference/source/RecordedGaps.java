@@ -61,7 +61,9 @@ public record RecordedGaps(Catalog catalog) {
             if (entry != null && entry.topic().equals(topic)) {
                 // The offsets of a deleted topic do not apply to its successor.
                 boolean deleted = catalog.failures().stream()
-                        .anyMatch(failure -> failure.topicDeleted() && failure.topic().equals(topic) && failure.lastVersionId() >= offsets.getKey());
+                        .anyMatch(failure -> failure.topicDeleted()
+                                && failure.topic().equals(topic)
+                                && failure.lastVersionId() >= offsets.getKey());
                 return deleted ? List.of() : offsets.getValue();
             }
         }

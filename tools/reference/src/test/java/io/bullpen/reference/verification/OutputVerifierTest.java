@@ -3,12 +3,12 @@ package io.bullpen.reference.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.OffsetRange;
@@ -331,7 +331,8 @@ class OutputVerifierTest {
 
     @Test
     void ignoresTheOffsetsOfAGapInATopicThatWasDeletedAfterIt() {
-        input.applyChange(new SourceGap("trades", "lost", 0, 0, Map.of(1, List.of(2L, 0L)), Map.of(), List.of(0L, 0L), false, List.of()));
+        input.applyChange(new SourceGap(
+                "trades", "lost", 0, 0, Map.of(1, List.of(2L, 0L)), Map.of(), List.of(0L, 0L), false, List.of()));
         input.applyChange(input.getCatalog().queries().get(1).withEnd(0, null));
         recordDeletion(/* completePartition= */ -1, /* lastVersionId= */ 1);
         input.addQuery("prices", PRICES, 0, QueryEntry.NO_END);
@@ -567,10 +568,10 @@ class OutputVerifierTest {
 
     /** In the deleted topic of {@code prices}, {@code completePartition} had all rows, and the other one had none. */
     private void recordDeletion(int completePartition) {
- recordDeletion(completePartition, 0);
-}
+        recordDeletion(completePartition, 0);
+    }
 
-private void recordDeletion(int completePartition, int lastVersionId) {
+    private void recordDeletion(int completePartition, int lastVersionId) {
         input.applyChange(new QueryFailure(
                 "bullpen.results.prices",
                 "its topic was deleted",
