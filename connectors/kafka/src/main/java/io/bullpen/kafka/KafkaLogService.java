@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
@@ -287,16 +289,16 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
         return Futures.collectAll(transactionalIds.stream()
                         .gather(Gatherers.windowFixed(groupSize))
                         .map(ids -> callOnIdleSession(
                                 "fence the writers " + ids,
-                                session -> new WriterFencer(session, atomicTopics).fenceWriters(ids)))
+                                session -> new WriterFencer(session, atomicTopics, parser).fenceWriters(ids)))
                         .toList())
-                .thenApply(groups -> groups.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+                .thenApply(FencingResult::mergeResults);
     }
 
     @Override

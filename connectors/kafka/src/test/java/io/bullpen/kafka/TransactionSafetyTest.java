@@ -1,5 +1,11 @@
 package io.bullpen.kafka;
 
+import io.bullpen.data.EncodedRecords;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import java.util.Optional;
+import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.environment.log.FencingResult;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -272,15 +278,42 @@ class TransactionSafetyTest {
     }
 
     /** Kafka answers for an expired transactional ID as for one that was never used. */
-    @Test
-    @ExpectedFailure(bug = "K6", message = "records of the split transaction")
-    void completesASplitTransactionWhoseIdHasExpired() {
-        splitTransaction(partitions.getLast());
-        abortTransaction();
-        cluster.log.fenceWriters(List.of(name + "-expired"), List.of(name)).join();
-        assertThat(cluster.readValues(partitions.getFirst()))
-                .as("records of the split transaction")
-                .containsExactly("second", "third");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesASplitTransactionWhoseIdHasExpired(boolean isResultCommitted) {
+        LogPartition result = abortSplitBetweenTopics(isResultCommitted);
+        for (int round = 0; round < 2; round++) {
+            assertThat(fenceKeyedWriter(name + "-expired")).isEqualTo(FencingResult.COMPLETE);
+            assertThat(List.of(partitions.getFirst(), result))
+                    .as("records of the split transaction")
+                    .map(cluster::readValues)
+                    .containsOnly(List.of("second"));
+            // A fencer that fails after the repair leaves the ID unchecked.
+            InitProducerIdRequest.Builder request = buildInitRequest(59_998);
+            request.data.setTransactionalId(name + "-expired");
+            session.runWithRetries(() -> session.callAnyBroker(request, InitProducerIdResponse.class).error().maybeThrow());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, ''", "true, ''", "false, -expired", "true, -expired"})
+    void reportsASplitTransactionWhoseResultsHaveExpired(boolean isResultCommitted, String idSuffix) throws Exception {
+        expireRecords(abortSplitBetweenTopics(isResultCommitted));
+        assertThat(fenceKeyedWriter(name + idSuffix).unverifiedTopics()).containsExactly(resultTopic);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, ''", "true, ''", "false, -expired", "true, -expired"})
+    void reportsNoExpiredResultsWithoutAChangeOfCoordinator(boolean isAborted, String idSuffix) throws Exception {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeKeyedRecords(result);
+        commitAndAwaitMarkers();
+        if (isAborted) {
+            writeKeyedRecords(result);
+            abortTransaction();
+        }
+        expireRecords(result);
+        assertThat(fenceKeyedWriter(name + idSuffix)).isEqualTo(FencingResult.COMPLETE);
     }
 
     /** The topic refuses the abort marker too, and Kafka does not repeat that. */
@@ -400,6 +433,33 @@ class TransactionSafetyTest {
         return committed;
     }
 
+    private LogPartition abortSplitBetweenTopics(boolean isResultCommitted) {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeKeyedRecords(result);
+        markerCoordinatorAge = 1;
+        assertThat(sendCommitMarker(isResultCommitted ? result : partitions.getFirst(), producer.epoch() + transactionVersion - 1))
+                .containsExactly(Errors.NONE);
+        abortTransaction();
+        List.of(partitions.getFirst(), result).forEach(cluster::readValues);
+        return result;
+    }
+
+    private void writeKeyedRecords(LogPartition result) {
+        ByteWriter records = new ByteWriter();
+        EncodedRecords.appendRecord(records, ByteSlice.ofUtf8("key"), ByteSlice.ofUtf8("second"));
+        writeChunks(List.of(new RecordChunk(partitions.getFirst(), records.toSlice()), new RecordChunk(result, records.toSlice())));
+    }
+
+    private FencingResult fenceKeyedWriter(String transactionalId) {
+        return cluster.log.fenceWriters(List.of(transactionalId), List.of(name, resultTopic), (_, _) -> Optional.of(transactionalId)).join();
+    }
+
+    private static void expireRecords(LogPartition partition) throws Exception {
+        cluster.readValues(partition);
+        setConfiguration(ConfigResource.Type.TOPIC, partition.topic(), "retention.ms", "1");
+        cluster.log.deleteRecords(partition, cluster.log.listOffsets(partition.topic()).join().getFirst().end()).join();
+    }
+
     private void commitAndAwaitMarkers() {
         producer = coordinator.prepareNextTransaction(coordinator.commitTransaction(producer));
         cluster.log.awaitCommits(List.of(name)).join();
@@ -501,7 +561,7 @@ class TransactionSafetyTest {
             }
         };
         try (BrokerSession fencerSession = cluster.openSession(memory)) {
-            new WriterFencer(fencerSession, List.of(name, resultTopic)).fenceWriters(List.of(name));
+            new WriterFencer(fencerSession, List.of(name, resultTopic), WriterIdParser.NONE).fenceWriters(List.of(name));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.ByteWriter;
+import java.util.Optional;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -102,6 +104,23 @@ public final class PositionLog {
         // compressed.
         ByteSlice value = compressValue(JSON.encodeValue(progress));
         return StoredFormat.POSITION.encodeRecords(namespace.getPositionPartition(), key, value);
+    }
+
+    /** Returns the output writer of a record of the position topic, if that is a readable position of {@code dataflowId}. */
+    public static Optional<String> parseWriterId(Namespace namespace, int dataflowId, ByteSlice key, ByteSlice value) {
+        if (!key.decodeUtf8().matches(dataflowId + "/\\d+")) {
+            return Optional.empty();
+        }
+        try {
+            ByteWriter payload = new ByteWriter();
+            StoredFormat.POSITION.decodeValue(/* offset= */ -1, value, payload);
+            return JSON.decodeValue(decompressValue(payload.toSlice()), Progress.class) instanceof WriterProgress writer
+                    ? Optional.of(namespace.getOutputWriterId(dataflowId, writer.generation(), writer.task()))
+                    : Optional.empty();
+        } catch (QueryException _) {
+            // readRecovery reports an unreadable record if it needs that one.
+            return Optional.empty();
+        }
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle;
 
+import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
@@ -78,7 +80,7 @@ final class DryRunLog implements LogService {
     }
 
     @Override
-    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         throw new UnsupportedOperationException("a dry run has no writers");
     }
 

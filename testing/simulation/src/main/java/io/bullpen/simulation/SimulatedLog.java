@@ -39,6 +39,7 @@ public final class SimulatedLog {
     private final Set<String> createTimeTopics = new HashSet<>();
     private final Set<String> readOnlyTopics = new HashSet<>();
     private final Set<String> unavailableTopics = new HashSet<>();
+    private final Set<String> unverifiedTopics = new HashSet<>();
     private final Map<String, SplitTransaction> splitsById = new HashMap<>();
     private final Map<String, String> blockingTopicsById = new HashMap<>();
     private boolean splitsNextTransaction;
@@ -198,6 +199,17 @@ public final class SimulatedLog {
 
     public void deleteTopic(String name) {
         topics.remove(name);
+    }
+
+    /** Makes the next fencing report that retention has hidden the outcome of a transaction in {@code topic}. */
+    public void markUnverified(String topic) {
+        unverifiedTopics.add(topic);
+    }
+
+    Set<String> pollUnverifiedTopics() {
+        Set<String> marked = Set.copyOf(unverifiedTopics);
+        unverifiedTopics.clear();
+        return marked;
     }
 
     /** Removes the records from {@code offset} and starts a new leader epoch, as an unclean leader election does. */

@@ -1,5 +1,7 @@
 package io.bullpen.simulation;
 
+import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FetchedRecords;
@@ -103,12 +105,12 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
-    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         return Futures.collectAll(transactionalIds.stream()
                         .map(id -> process.awaitRequestDelay(id)
                                 .thenCompose(_ -> sendRequest(() -> log.fenceWriter(id, atomicTopics))))
                         .toList())
-                .thenApply(topics -> topics.stream().flatMap(List::stream).collect(Collectors.toSet()));
+                .thenApply(topics -> new FencingResult(topics.stream().flatMap(List::stream).collect(Collectors.toSet()), log.pollUnverifiedTopics()));
     }
 
     @Override

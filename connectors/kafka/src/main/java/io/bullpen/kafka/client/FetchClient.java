@@ -126,7 +126,10 @@ public final class FetchClient {
         addPartition(request, partition, leader).setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
         PartitionData answer = Objects.requireNonNull(fetchPartitions(Map.of(leader.broker(), request))
                 .get(new PartitionId(leader.topicId(), partition.index())));
-        LogErrors.checkTopicError(answer.errorCode(), partition.topic());
+        if (answer.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
+            LogErrors.checkTopicError(answer.errorCode(), partition.topic());
+        }
+        // A deletion of old records can overtake the caller, whose next attempt lists the offsets again.
         if (FetchResponse.recordsSize(answer) == 0) {
             throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
         }

@@ -18,7 +18,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
 final class ProducerTail {
-    private static final int FETCH_BYTES = 1 << 20;
+    static final int FETCH_BYTES = 1 << 20;
     private static final long UNUSED_PRODUCER_ID = Long.MIN_VALUE;
 
     private final FetchClient client;
@@ -31,6 +31,9 @@ final class ProducerTail {
     private ControlRecordType nextMarker = ControlRecordType.COMMIT;
 
     private int nextCoordinatorEpoch = -1;
+    private int abortCoordinatorEpoch = -1;
+    private short lastBatchEpoch = RecordBatch.NO_PRODUCER_EPOCH;
+    private long lastBatchMillis;
     private long earliestOtherMarkerMillis = Long.MAX_VALUE;
     private long earliestOwnMarkerMillis = Long.MAX_VALUE;
     private short abortMarkerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
@@ -74,6 +77,15 @@ final class ProducerTail {
         return committedEpoch >= 0 && coordinatorEpoch >= 0 && nextCoordinatorEpoch == coordinatorEpoch;
     }
 
+    /** Returns true if the transaction of the last batch was aborted, and not by the coordinator of the last commit. */
+    boolean mayBeSplit() {
+        return lastBatchEpoch >= 0 && abortMarkerEpoch == lastBatchEpoch + 1 && !isCommittedBy(abortCoordinatorEpoch);
+    }
+
+    long getLastBatchMillis() {
+        return lastBatchMillis;
+    }
+
     /** Returns the epoch of the last abort marker that was read, or -1. */
     short getAbortMarkerEpoch() {
         return abortMarkerEpoch;
@@ -115,6 +127,10 @@ final class ProducerTail {
     }
 
     private void prependBatch(RecordBatch batch) {
+        if (!batch.isControlBatch() && lastBatchEpoch < 0) {
+            lastBatchEpoch = batch.producerEpoch();
+            lastBatchMillis = batch.maxTimestamp();
+        }
         if (batch.isControlBatch()) {
             batch.forEach(record -> {
                 EndTransactionMarker marker = EndTransactionMarker.deserialize(record);
@@ -124,6 +140,7 @@ final class ProducerTail {
             earliestOwnMarkerMillis = Math.min(earliestOwnMarkerMillis, batch.maxTimestamp());
             if (nextMarker == ControlRecordType.ABORT && abortMarkerEpoch < 0) {
                 abortMarkerEpoch = batch.producerEpoch();
+ abortCoordinatorEpoch = nextCoordinatorEpoch;
             }
         } else if (nextMarker == ControlRecordType.COMMIT) {
             committedEpoch = batch.producerEpoch();

@@ -83,6 +83,22 @@ final class TailFinder {
         return unreadablePartitions;
     }
 
+    /** Returns the topics from which retention may have removed records of the time {@code writtenMillis}. */
+    List<String> selectExpiredTopics(long writtenMillis) {
+        long ageMillis = System.currentTimeMillis() - writtenMillis;
+        Map<LogPartition, OffsetRange> ranges = listReadableRanges(partitions);
+        ranges.values().removeIf(range -> range.start() == 0);
+        Map<LogPartition, Long> writtenOffsets = OffsetLister.listOffsets(session, List.copyOf(ranges.keySet()), writtenMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
+        return ranges.entrySet().stream()
+                .filter(entry -> writtenOffsets.getOrDefault(entry.getKey(), -1L) <= entry.getValue().start())
+                .map(entry -> entry.getKey().topic())
+                .distinct()
+                .filter(topic -> new TopicClient(session, topic).describeTopic()
+                        .filter(description -> description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis)
+                        .isPresent())
+                .toList();
+    }
+
     private void scanMarkers(long minMillis) {
         listReadableRanges(partitions)
                 .forEach((partition, range) -> producerIdsByPartition.put(
@@ -91,7 +107,7 @@ final class TailFinder {
         scanStartMillis = minMillis;
     }
 
-    private Map<LogPartition, ProducerTail> readTailsFrom(
+    Map<LogPartition, ProducerTail> readTailsFrom(
             TransactionStatus status, Collection<LogPartition> written, long minMillis) {
         List<LogPartition> existing =
                 partitions.stream().filter(written::contains).toList();

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.producer;
 
+import java.util.HashSet;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.batch.OutgoingBatch;
 import io.bullpen.kafka.batch.ProducerIdentity;
@@ -49,6 +51,8 @@ final class TransactionRepairer {
     private final BrokerSession session;
     private final TransactionInspector inspector;
     private final List<String> topics;
+    private final WriterIdParser parser;
+    private final Set<String> unverifiedTopics = new HashSet<>();
     private final Map<Long, Marker> previousMarkersByProducer = new HashMap<>();
     private final Map<Long, Observation> observationsByProducer = new HashMap<>();
 
@@ -61,8 +65,9 @@ final class TransactionRepairer {
     /** A transaction that was open in an earlier attempt. */
     private record Observation(long startMillis, boolean hasSinglePartition) {}
 
-    TransactionRepairer(BrokerSession session, List<String> topics) {
+    TransactionRepairer(BrokerSession session, List<String> topics, WriterIdParser parser) {
         this.session = session;
+ this.parser = parser;
         this.topics = new ArrayList<>(topics);
         inspector = new TransactionInspector(session);
     }
@@ -108,8 +113,25 @@ final class TransactionRepairer {
         });
     }
 
+    /** Returns the earlier producer ID of each of {@code transactionalIds} that has expired and is not checked yet. */
+    Map<String, Long> findExpiredProducers(Set<String> transactionalIds, List<TransactionStatus> statuses) {
+        Set<String> uncheckedIds = new HashSet<>(transactionalIds);
+        statuses.stream().filter(status -> !status.isUnchecked()).forEach(status -> uncheckedIds.remove(status.transactionalId()));
+        if (uncheckedIds.isEmpty() || topics.isEmpty() || parser.equals(WriterIdParser.NONE)) {
+            return Map.of();
+        }
+        Map<String, Long> producerIds = new ProducerIdFinder(session, parser).findProducerIds(topics.getFirst(), statuses);
+        producerIds.keySet().retainAll(uncheckedIds);
+        return producerIds;
+    }
+
+    /** Returns the topics from which retention may have removed a part of a transaction that may be split. */
+    Set<String> getUnverifiedTopics() {
+        return unverifiedTopics;
+    }
+
     /** Completes what the writers of the {@code ended} transactions have left hanging or split. */
-    void repairTransactions(List<TransactionStatus> ended) {
+    void repairTransactions(List<TransactionStatus> ended, Map<String, Long> expiredProducerIds) {
         if (ended.isEmpty() || topics.isEmpty()) {
             return;
         }
@@ -132,11 +154,48 @@ final class TransactionRepairer {
                 checkUnchanged(status);
             }
             writeAbortMarkers(status, selectHanging(states, isAborted));
+            recordUnverifiedTopics(finder, tails);
+            Map<LogPartition, Deque<OutgoingBatch>> missing = selectMissingBatches(tails);
+            Long expiredProducerId = expiredProducerIds.get(status.transactionalId());
+            if (expiredProducerId != null) {
+                missing.putAll(findUncopiedBatches(finder, status, expiredProducerId));
+            }
             completeCommit(
                     status,
                     selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
-                    selectMissingBatches(tails));
+                    missing,
+                    expiredProducerId == null ? TransactionStatus.REPAIR_TIMEOUT_MILLIS : TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
         }
+    }
+
+    /** Returns the missing batches of an expired producer. Its successor in {@code status} has committed only copies of them. */
+    private Map<LogPartition, Deque<OutgoingBatch>> findUncopiedBatches(TailFinder finder, TransactionStatus status, long expiredProducerId) {
+        Map<LogPartition, ProducerTail> tails =
+                finder.searchTails(status.forExpiredProducer(expiredProducerId), Set.of(), /* mayHaveExpired= */ true);
+        Map<LogPartition, Deque<OutgoingBatch>> missing = selectMissingBatches(tails);
+        long earliestMillis = tails.values().stream().mapToLong(ProducerTail::getEarliestOwnMarkerMillis).min().orElse(0);
+        finder.readTailsFrom(status, missing.keySet(), earliestMillis).forEach((partition, copies) -> {
+            if (copies.getCommittedEpoch() >= 0) {
+                missing.remove(partition);
+            }
+        });
+        if (!finder.getUnreadablePartitions().isEmpty()) {
+            throw createUnreadableError(status, finder.getUnreadablePartitions());
+        }
+        recordUnverifiedTopics(finder, tails);
+        return missing;
+    }
+
+    private void recordUnverifiedTopics(TailFinder finder, Map<LogPartition, ProducerTail> tails) {
+        tails.forEach((partition, tail) -> {
+            if (partition.topic().equals(topics.getFirst()) && tail.mayBeSplit()) {
+                unverifiedTopics.addAll(finder.selectExpiredTopics(tail.getLastBatchMillis()));
+            }
+        });
+    }
+
+    private static RuntimeException createUnreadableError(TransactionStatus status, Set<LogPartition> unreadable) {
+        return Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas".formatted(status.transactionalId(), unreadable));
     }
 
     /**
@@ -256,8 +315,7 @@ final class TransactionRepairer {
                         .anyMatch(state -> state != null
                                 && state.currentTxnStartOffset() < 0
                                 && state.producerEpoch() >= markerEpoch)) {
-            throw Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas"
-                    .formatted(status.transactionalId(), unreadable));
+            throw createUnreadableError(status, unreadable);
         }
         return tails;
     }
@@ -284,7 +342,7 @@ final class TransactionRepairer {
     }
 
     private void completeCommit(
-            TransactionStatus status, List<LogPartition> hanging, Map<LogPartition, Deque<OutgoingBatch>> missing) {
+            TransactionStatus status, List<LogPartition> hanging, Map<LogPartition, Deque<OutgoingBatch>> missing, int timeoutMillis) {
         Set<LogPartition> partitions = new LinkedHashSet<>(hanging);
         partitions.addAll(missing.keySet());
         if (partitions.isEmpty()) {
@@ -297,7 +355,7 @@ final class TransactionRepairer {
         var coordinator = new TransactionCoordinatorClient(session, status.transactionalId());
         // This fails if another fencer has finished meanwhile. One that has not sends the same sequence numbers.
         ProducerIdentity producer =
-                coordinator.incrementEpoch(status.getIdentity(), TransactionStatus.REPAIR_TIMEOUT_MILLIS);
+                coordinator.incrementEpoch(status.getIdentity(), timeoutMillis);
         coordinator.addPartitions(producer, partitions);
         var _ = new BatchSender(session, producer).sendBatches(missing);
         var _ = coordinator.commitTransaction(producer);

@@ -46,6 +46,11 @@ record TransactionStatus(
         return new ProducerIdentity(transactionalId, producerId, epoch, /* legacyProtocol= */ true);
     }
 
+    /** Describes the unknown last transaction of the producer that had this ID until it expired. */
+    TransactionStatus forExpiredProducer(long expiredProducerId) {
+        return new TransactionStatus(transactionalId, expiredProducerId, epoch, TransactionState.EMPTY, Set.of(), /* startMillis= */ -1, UNCHECKED_TIMEOUT_MILLIS);
+    }
+
     boolean hasEnded() {
         return !isOpen() && !isCommitting() && !isAborting();
     }

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.producer;
 
+import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerSession;
@@ -42,13 +44,13 @@ public final class WriterFencer {
     private final Map<TransactionStatus, Long> firstSeenMillisByStatus = new HashMap<>();
     private final Set<String> unavailableTopics = new HashSet<>();
 
-    public WriterFencer(BrokerSession session, List<String> atomicTopics) {
+    public WriterFencer(BrokerSession session, List<String> atomicTopics, WriterIdParser parser) {
         this.session = session;
-        repairer = new TransactionRepairer(session, atomicTopics);
+        repairer = new TransactionRepairer(session, atomicTopics, parser);
     }
 
     /** Implements {@link io.bullpen.environment.log.LogService#fenceWriters} on the session's thread. */
-    public Set<String> fenceWriters(List<String> transactionalIds) {
+    public FencingResult fenceWriters(List<String> transactionalIds) {
         Set<String> pendingIds = new LinkedHashSet<>(transactionalIds);
         while (!pendingIds.isEmpty()) {
             try {
@@ -61,7 +63,7 @@ public final class WriterFencer {
                 LOG.warn("Cannot check the last transactions in topic {}: {}", topic, e.getMessage());
             }
         }
-        return unavailableTopics;
+        return new FencingResult(unavailableTopics, repairer.getUnverifiedTopics());
     }
 
     private void fencePending(Set<String> pendingIds) {
@@ -70,8 +72,12 @@ public final class WriterFencer {
         List<TransactionStatus> statuses = new TransactionInspector(session).describeTransactions(coordinators);
         repairer.recordStatuses(statuses, statusAge);
         if (statuses.stream().allMatch(TransactionStatus::hasEnded)) {
-            repairer.repairTransactions(statuses);
-            fenceEnded(coordinators, statuses, statusAge, pendingIds);
+            Map<String, Long> expiredProducerIds = repairer.findExpiredProducers(pendingIds, statuses);
+            repairer.repairTransactions(statuses, expiredProducerIds);
+            // The repair of an expired ID needs a new producer, so it follows in the next attempt.
+            Set<String> unrepairedIds = new HashSet<>(expiredProducerIds.keySet());
+            statuses.forEach(status -> unrepairedIds.remove(status.transactionalId()));
+            fenceEnded(coordinators, statuses, statusAge, pendingIds, unrepairedIds);
             return;
         }
         List<TransactionStatus> unfinished =
@@ -101,7 +107,7 @@ public final class WriterFencer {
             Map<String, Node> coordinators,
             List<TransactionStatus> statuses,
             Stopwatch statusAge,
-            Set<String> pendingIds) {
+            Set<String> pendingIds, Set<String> unrepairedIds) {
         Map<String, InitProducerIdRequest.Builder> requests = new LinkedHashMap<>();
         for (String id : pendingIds) {
             InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
@@ -113,8 +119,8 @@ public final class WriterFencer {
         Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
         try {
             incrementEpochs(coordinators, requests, (id, response) -> {
-                if (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
-                        || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS) {
+                if (!unrepairedIds.contains(id) && (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
+                        || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS)) {
                     InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
                     request.data.setProducerId(response.producerId()).setProducerEpoch(response.producerEpoch());
                     confirmations.put(id, request);

@@ -50,9 +50,14 @@ public interface LogService extends AutoCloseable {
      * transaction is committed in all or none of {@code atomicTopics}, even if a crash of the log had split it. That requires
      * a transaction with several topics to write to the first of them.
      *
-     * @return the topics that lack the replicas to store the end of a transaction, which the log stores when those return
+     * @param parser applies to the records of the first topic
      */
-    CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics);
+    CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser);
+
+    /** Fences writers whose records name no writer, and returns the {@link FencingResult#unavailableTopics}. */
+    default CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
+        return fenceWriters(transactionalIds, atomicTopics, WriterIdParser.NONE).thenApply(FencingResult::unavailableTopics);
+    }
 
     /**
      * Completes when {@link #fenceWriters} no longer needs any record that {@code transactionalIds} wrote before this

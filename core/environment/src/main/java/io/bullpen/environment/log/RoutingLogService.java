@@ -103,8 +103,8 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
-        return home.fenceWriters(transactionalIds, atomicTopics);
+    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
+        return home.fenceWriters(transactionalIds, atomicTopics, parser);
     }
 
     @Override

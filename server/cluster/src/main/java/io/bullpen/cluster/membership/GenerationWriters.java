@@ -1,5 +1,7 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 /** Operations on the transactional writers of a dataflow's last active generation. */
 public record GenerationWriters(LogService log, Namespace namespace) {
     /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
-    CompletableFuture<Set<String>> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
+    CompletableFuture<FencingResult> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
         Stream<String> sharedTopics = Stream.concat(
                         Stream.of(namespace.getPositionPartition(), namespace.getErrorPartition()),
                         dataflow.listTables().stream()
@@ -31,7 +33,7 @@ public record GenerationWriters(LogService log, Namespace namespace) {
                 .flatMap(Function.identity())
                 .distinct()
                 .toList();
-        return log.fenceWriters(listWriterIds(dataflow), topics);
+        return log.fenceWriters(listWriterIds(dataflow), topics, (key, value) -> PositionLog.parseWriterId(namespace, dataflow.id(), key, value));
     }
 
     /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */

@@ -1,5 +1,8 @@
 package io.bullpen.cluster.membership;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
@@ -30,27 +33,27 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     public CompletableFuture<Preparation> prepareGeneration(
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
         Generation next = Objects.requireNonNull(dataflow.generation());
-        CompletableFuture<Set<String>> fenced = next.tasks().isEmpty()
+        CompletableFuture<FencingResult> fenced = next.tasks().isEmpty()
                 ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
-                        .thenApply(_ -> Set.of())
+                        .thenApply(_ -> FencingResult.COMPLETE)
                 : new GenerationWriters(log, namespace)
                         .fenceWriters(catalog, dataflow)
-                        .thenApply(topics -> {
+                        .thenApply(fencing -> {
                             LOGGER.info("Fenced the writers of dataflow {}", dataflow.id());
-                            return topics;
+                            return fencing;
                         });
-        return fenced.thenCompose(unavailableTopics -> PositionLog.readRecovery(
+        return fenced.thenCompose(fencing -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
                 .thenCompose(recovery -> isolator.prepareIsolation(
                                 catalog,
                                 dataflow.id(),
                                 recovery,
-                                addTopicFailures(failures, dataflow, unavailableTopics))
+                                addTopicFailures(failures, dataflow, fencing))
                         .thenApply(queryChanges -> new Preparation(
                                 recovery,
                                 null,
                                 queryChanges.andThen(
-                                        changes -> addStalledWriters(changes, dataflow, unavailableTopics)))))
+                                        changes -> addStalledWriters(changes, dataflow, fencing.unavailableTopics())))))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
 
@@ -86,19 +89,28 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
 
     /** A writer cannot tell an unavailable topic from an outage of the log, so its own report names none. */
     private static List<NodeMessage.GenerationFailure> addTopicFailures(
-            List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, Set<String> unavailableTopics) {
+            List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, FencingResult fencing) {
+        Map<String, String> reasonsByTopic = new TreeMap<>();
+        for (String topic : fencing.unavailableTopics()) {
+            reasonsByTopic.put(topic, "its topic %s had fewer running replicas than its min.insync.replicas".formatted(topic));
+        }
+        for (String topic : fencing.unverifiedTopics()) {
+            String reason = ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs; "
+                    + "rows of that commit can be missing or repeat").formatted(topic);
+            LOGGER.error("Dataflow {}: {}", dataflow.id(), reason);
+            reasonsByTopic.put(topic, reason);
+        }
         int generation = dataflow.proposeGeneration().recovery().generationNumber();
         return Stream.concat(
                         failures.stream(),
-                        unavailableTopics.stream()
-                                .map(topic -> new NodeMessage.GenerationFailure(
+                        reasonsByTopic.entrySet().stream()
+                                .map(reason -> new NodeMessage.GenerationFailure(
                                         dataflow.id(),
                                         generation,
-                                        "its topic %s had fewer running replicas than its min.insync.replicas"
-                                                .formatted(topic),
+                                        reason.getValue(),
                                         /* permanent= */ false,
                                         List.of(),
-                                        topic,
+reason.getKey(),
                                         List.of(),
                                         /* memoryExhausted= */ false)))
                 .toList();

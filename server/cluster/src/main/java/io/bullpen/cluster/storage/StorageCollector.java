@@ -1,5 +1,7 @@
 package io.bullpen.cluster.storage;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
@@ -43,6 +45,12 @@ public final class StorageCollector {
     /** The dataflows and suspended queries that this leader has seen, and whose storage it has not deleted. */
     private final Set<Integer> knownIds = new TreeSet<>();
 
+    /**
+     * By dataflow ID, the last active generation before this term, until it runs or is replaced. Its transactional IDs may
+     * have expired, and then only its position records show a split transaction.
+     */
+    private final Map<Integer, Integer> inheritedGenerations = new HashMap<>();
+
     /** Zero at first, so that a new leader deletes what its predecessor has left. */
     private long maxOffsetCount;
 
@@ -56,6 +64,11 @@ public final class StorageCollector {
     }
 
     public void start() {
+        for (DataflowEntry dataflow : writer.getCatalog().dataflows().values()) {
+            if (!dataflow.proposeGeneration().tasks().isEmpty()) {
+                inheritedGenerations.put(dataflow.id(), getLastActiveNumber(dataflow));
+            }
+        }
         term.repeatWithDelay(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> log.listOffsets(namespace.getPositionPartition().topic())
@@ -71,6 +84,13 @@ public final class StorageCollector {
         Catalog catalog = writer.getCatalog();
         Set<Integer> usedIds = listUsedIds(catalog);
         knownIds.addAll(usedIds);
+        inheritedGenerations.entrySet().removeIf(inherited -> {
+            DataflowEntry dataflow = catalog.dataflows().get(inherited.getKey());
+            return dataflow == null || getLastActiveNumber(dataflow) != inherited.getValue() || status.get().isRunning(dataflow);
+        });
+        if (!inheritedGenerations.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
         if (usedIds.containsAll(knownIds) && positionOffsets.end() - positionOffsets.start() <= maxOffsetCount) {
             return CompletableFuture.allOf();
         }
@@ -86,6 +106,10 @@ public final class StorageCollector {
                             return deleteStorage(snapshot, unusedIds);
                         },
                         term);
+    }
+
+    private static int getLastActiveNumber(DataflowEntry dataflow) {
+        return dataflow.proposeGeneration().recovery().generationNumber();
     }
 
     private Set<Integer> listUsedIds(Catalog catalog) {

@@ -1,5 +1,8 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.catalog.PositionLog;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -75,6 +78,44 @@ class QueryFailureTest extends ClusterFixture {
         runFeed(10_000);
         assertOutputEqualsReference();
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @Test
+    void failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired() {
+        log.markUnverified(TOPIC);
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("spare", 2);
+        runFeed(30_000);
+        assertFailsAlone("sums", "can be missing or repeat");
+
+        execute("ALTER QUERY sums RESUME");
+        runFeed(10_000);
+        assertOutputIsCurrent("sums");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt() {
+        DataflowEntry dataflow = getProgress("sums").progress().dataflow();
+        int generation = dataflow.generation().number();
+        LogPartition positions = Namespace.DEFAULT.getPositionPartition();
+        cluster.getProcess("worker").kill();
+        cluster.getProcess("coordinator").kill();
+        simulator.runFor(120_000);
+        long startOffset = log.listOffsets(positions.topic()).getFirst().start();
+        List<String> writerIds = new ArrayList<>();
+        RecordCursor records = log.readCommitted(positions, startOffset).records();
+        while (records.advance()) {
+            PositionLog.parseWriterId(Namespace.DEFAULT, dataflow.id(), records.getKey(), records.getValue()).ifPresent(writerIds::add);
+        }
+        assertThat(writerIds).contains(Namespace.DEFAULT.getOutputWriterId(dataflow.id(), generation, 0));
+
+        cluster.startCoordinator("successor");
+
+        assertThat(simulator.runUntil(() -> log.listOffsets(positions.topic()).getFirst().start() > startOffset, 60_000)).isTrue();
+        assertThat(getCatalog().dataflows().get(dataflow.id()).proposeGeneration().recovery().generationNumber())
+                .as("last active generation at the truncation")
+                .isGreaterThan(generation);
     }
 
     @Test
