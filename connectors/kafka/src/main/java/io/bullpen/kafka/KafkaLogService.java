@@ -150,6 +150,11 @@ public final class KafkaLogService implements LogService {
         topicCreator = new TopicCreator(openSession(MemoryPool.NONE));
     }
 
+    /** Makes {@link #createTopic} fail if Kafka permits only settings that can lose acknowledged records. */
+    public void requireSafeTopics() {
+        topicCreator.requireSafeguards();
+    }
+
     /** Returns a service that also reads the topics of other clusters, and whose closing closes this one. */
     public LogService withRemoteTopics() {
         return new RoutingLogService(

@@ -77,6 +77,24 @@ public class BrokerRestrictionTest {
     }
 
     @Test
+    void refusesATopicOnlyIfThePolicyLeavesAnUnsafeDefault(@TempDir Path directory) {
+        try (KafkaLogService log = cluster.openService(Map.of())) {
+            log.requireSafeTopics();
+            log.createTopic("safe-default", 1, Map.of()).join();
+        }
+        Map<String, String> properties = Map.of(
+                "unclean.leader.election.enable", "true", "create.topic.policy.class.name", TopicPolicy.class.getName());
+        try (var unsafe = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1).getFirst().withProperties(properties)));
+                KafkaLogService log = unsafe.openService(Map.of())) {
+            log.requireSafeTopics();
+            assertFails(log.createTopic("unsafe", 1, Map.of()), Reason.REFUSED, "unclean.leader.election.enable=false", "--unsafe-topics keep");
+            unsafe.createPartition("kept");
+            log.createTopic("kept", 1, Map.of()).join();
+            assertThat(log.describeTopic("unsafe").join()).isEmpty();
+        }
+    }
+
+    @Test
     void neverChangesARequestedRetention() {
         assertFails(
                 cluster.log.createTopic("brief", 1, Map.of("retention.ms", "1")),

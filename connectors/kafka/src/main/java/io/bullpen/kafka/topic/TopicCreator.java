@@ -1,5 +1,6 @@
 package io.bullpen.kafka.topic;
 
+import org.apache.kafka.common.errors.PolicyViolationException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
@@ -47,6 +48,10 @@ public final class TopicCreator {
         negotiator = new TopicNegotiator(session);
     }
 
+    public void requireSafeguards() {
+        negotiator.requireSafeguards();
+    }
+
     public CompletableFuture<Void> createTopic(String name, int partitionCount, Map<String, String> settings) {
         Creation creation = new Creation(name, new TopicLayout(partitionCount, settings), new CompletableFuture<>());
         queue.add(creation);
@@ -76,7 +81,11 @@ public final class TopicCreator {
         negotiator.updateBrokerCount();
         Map<String, TopicLayout> layouts = new LinkedHashMap<>();
         for (Creation creation : creations) {
-            layouts.computeIfAbsent(creation.topic(), topic -> negotiator.chooseLayout(topic, creation.layout()));
+            try {
+                layouts.computeIfAbsent(creation.topic(), topic -> negotiator.chooseLayout(topic, creation.layout()));
+            } catch (PolicyViolationException e) {
+                creation.onFailure(e);
+            }
         }
         List<String> topics = new ArrayList<>();
         for (CreatableTopicResult outcome : sendRequest(session, layouts, /* validateOnly= */ false)) {

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.topic;
 
+import org.apache.kafka.common.errors.PolicyViolationException;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MetadataCache;
 import io.bullpen.kafka.client.MonotonicTime;
@@ -41,9 +42,15 @@ final class TopicNegotiator {
     private final Timer cacheTimer = MonotonicTime.INSTANCE.timer(CACHE_MILLIS);
 
     private int brokerCount;
+    private volatile boolean requiresSafeguards;
 
     TopicNegotiator(BrokerSession session) {
         this.session = session;
+    }
+
+    /** Makes {@link #chooseLayout} refuse a topic that could lose acknowledged records. Any thread may call it. */
+    void requireSafeguards() {
+        requiresSafeguards = true;
     }
 
     /** Discards the cached layouts if the number of brokers has changed, because it limits their replicas. */
@@ -78,10 +85,23 @@ final class TopicNegotiator {
         }
         TopicLayout layout = negotiateLayout(topic, requested, defaults);
         // Another coordinator may have created the topic meanwhile, which makes the answers useless for other topics.
-        if (validateLayout(topic, layout).errorCode() == Errors.NONE.code()) {
+        CreatableTopicResult outcome = validateLayout(topic, layout);
+        if (outcome.errorCode() == Errors.NONE.code()) {
+            checkSafeguards(layout, outcome);
             acceptedByRequested.put(requested, layout);
         }
         return layout;
+    }
+
+    /** A principal that may not describe the topic's settings gets a negative replication factor in {@code outcome}. */
+    private void checkSafeguards(TopicLayout layout, CreatableTopicResult outcome) {
+        Map<String, String> settings = layout.withDefaults(readSettings(outcome)).settings();
+        List<String> missing = new TopicDurability(outcome.replicationFactor(), settings).listMissingSafeguards(brokerCount);
+        if (requiresSafeguards && outcome.replicationFactor() > 0 && !missing.isEmpty()) {
+            throw new PolicyViolationException(
+                    "Kafka refuses %s, without which it can lose records; allow that in its topic policy, or start the coordinators with --unsafe-topics keep"
+                            .formatted(String.join(", ", missing)));
+        }
     }
 
     private TopicLayout negotiateLayout(String topic, TopicLayout requested, CreatableTopicResult defaults) {

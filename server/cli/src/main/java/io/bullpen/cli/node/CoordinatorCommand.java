@@ -48,7 +48,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(sqlPort, httpPort, node.getPort());
         node.checkKafkaAccess(accessCheck);
-        NodeEnvironment environment = node.openEnvironment(host, credentials);
+        NodeEnvironment environment = node.openEnvironment(host, credentials, accessCheck::configureTopicCreation);
         String id = node.resolveId(environment);
         Coordinator coordinator = new Coordinator(
                 id,

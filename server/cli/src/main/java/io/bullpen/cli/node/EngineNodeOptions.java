@@ -1,5 +1,7 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.kafka.KafkaLogService;
+import java.util.function.Consumer;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.ThreadScheduler;
@@ -68,16 +70,18 @@ final class EngineNodeOptions {
     }
 
     /** Opens resources that last as long as the process. */
-    NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials)
+    NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials, Consumer<KafkaLogService> logConfigurer)
             throws IOException, InterruptedException {
         Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
         TableAccess access = credentials == null
                 ? TableAccess.UNRESTRICTED
                 : TableAccess.parseList(Objects.requireNonNullElse(tableAccess, ""));
+        KafkaLogService log = kafka.connectLog(access);
+        logConfigurer.accept(log);
         return new NodeEnvironment(
                 new ThreadScheduler("control"),
                 transport,
-                kafka.connectLog(access).withRemoteTopics(),
+                log.withRemoteTopics(),
                 kafka.getNamespace(),
                 NodeLifecycle::exitOnFailure);
     }

@@ -33,7 +33,7 @@ final class KafkaAccessCheck {
     @Option(
             names = "--unsafe-topics",
             paramLabel = "ACTION",
-            description = "What to do with existing topics of Bullpen whose settings can lose data: correct or keep.")
+            description = "What to do with topics of Bullpen whose settings can lose data: correct or keep.")
     private UnsafeTopicAction unsafeTopicAction = UnsafeTopicAction.CORRECT;
 
     @Option(
@@ -68,6 +68,7 @@ final class KafkaAccessCheck {
      * in the background, and then closes {@code log}.
      */
     void checkAccess(KafkaLogService log, Namespace namespace) {
+        configureTopicCreation(log);
         CompletableFuture<Void> access = SystemTopics.createClusterTopics(log, namespace)
                 .thenCompose(_ ->
                         log.checkPermissions(namespace.getCatalogPartition().topic()))
@@ -87,6 +88,12 @@ final class KafkaAccessCheck {
         awaitUnlessDegraded(
                 timedCorrection,
                 "make that change to Bullpen's topics yourself, grant the permission, or accept the risk of data loss with --unsafe-topics keep");
+    }
+
+    void configureTopicCreation(KafkaLogService log) {
+        if (unsafeTopicAction != UnsafeTopicAction.KEEP) {
+            log.requireSafeTopics();
+        }
     }
 
     private CompletableFuture<Void> setSideOutputRetention(KafkaLogService log, Namespace namespace) {

@@ -73,7 +73,7 @@ public final class WorkerCommand implements Callable<Integer> {
         }
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(node.getPort());
-        NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials);
+        NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials, _ -> {});
         long heapBytes = Runtime.getRuntime().maxMemory();
         long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
         double oldShare = (double) HeapMonitor.getOldGenerationBytes() / heapBytes;
