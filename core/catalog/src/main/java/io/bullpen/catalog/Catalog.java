@@ -109,6 +109,13 @@ public record Catalog(
                 .toList();
     }
 
+    /** Returns true if {@code entry} is suspended because its topic lacked replicas. The leader then resumes it. */
+    public boolean awaitsReplicas(QueryEntry entry) {
+        return findFailure(entry.topic())
+                .filter(failure -> failure.reason().equals(entry.suspension()) && !failure.stalledWriterIds().isEmpty())
+                .isPresent();
+    }
+
     /** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */
     public long findEarliestSharingNanos(String topic) {
         return findFailure(topic).map(QueryFailure::computeEarliestSharingNanos).orElse(Long.MIN_VALUE);

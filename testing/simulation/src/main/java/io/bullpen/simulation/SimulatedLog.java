@@ -357,7 +357,7 @@ public final class SimulatedLog {
                         retentionMillisByTopic.getOrDefault(name, -1L),
                         retentionBytesByTopic.getOrDefault(name, -1L),
                         missingSafeguards,
-                        simulator.getElapsedMillis() >= outOfSyncUntilMillis,
+                        simulator.getElapsedMillis() >= outOfSyncUntilMillis && !unavailableTopics.contains(name),
                         /* underReplicated= */ leaderId > 0,
                         Collections.nCopies(topic.partitions().size(), leaderId)));
     }

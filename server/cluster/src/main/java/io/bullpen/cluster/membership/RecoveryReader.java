@@ -53,7 +53,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
                                 recovery,
                                 null,
                                 queryChanges.andThen(
-                                        changes -> addStalledWriters(changes, dataflow, fencing.unavailableTopics())))))
+                                        changes -> addStalledWriters(changes, dataflow, fencing)))))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
 
@@ -69,9 +69,9 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     }
 
     private List<CatalogChange> addStalledWriters(
-            List<CatalogChange> changes, DataflowEntry dataflow, Set<String> unavailableTopics) {
+            List<CatalogChange> changes, DataflowEntry dataflow, FencingResult fencing) {
         return changes.stream()
-                .map(change -> change instanceof QueryFailure failure && unavailableTopics.contains(failure.topic())
+                .map(change -> change instanceof QueryFailure failure && fencing.unavailableTopics().contains(failure.topic()) && !fencing.unverifiedTopics().contains(failure.topic())
                         ? failure.withStalledWriters(new GenerationWriters(log, namespace).listWriterIds(dataflow))
                         : change)
                 .toList();
@@ -92,7 +92,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
             List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, FencingResult fencing) {
         Map<String, String> reasonsByTopic = new TreeMap<>();
         for (String topic : fencing.unavailableTopics()) {
-            reasonsByTopic.put(topic, "its topic %s had fewer running replicas than its min.insync.replicas".formatted(topic));
+            reasonsByTopic.put(topic, "its topic %s had fewer running replicas than its min.insync.replicas (it resumes by itself when they return)".formatted(topic));
         }
         for (String topic : fencing.unverifiedTopics()) {
             String reason = ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs; "

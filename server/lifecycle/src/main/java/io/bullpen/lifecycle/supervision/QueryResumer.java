@@ -1,5 +1,8 @@
 package io.bullpen.lifecycle.supervision;
 
+import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Resumes the queries that were suspended for lack of room, once a returning or new worker has taken tasks. A query that
  * still does not fit is suspended with the higher thread count, so each attempt needs a larger cluster than the last.
+ * It also resumes a query whose topic lacked replicas, once they are in sync.
  */
 final class QueryResumer {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryResumer.class);
@@ -34,12 +38,14 @@ final class QueryResumer {
 
     private final ClusterControl control;
     private final CatalogEditor editor;
+    private final LogService log;
     private final Scope term;
     private int previousThreadCount;
 
     QueryResumer(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
         this.term = term;
+        log = environment.log();
         editor = createEditor(control, environment, term);
     }
 
@@ -74,14 +80,28 @@ final class QueryResumer {
         int stableThreadCount = Math.min(threadCount, previousThreadCount);
         previousThreadCount = threadCount;
         return Futures.collectAll(CatalogLookup.listCurrentQueries(control.getCatalog()).stream()
-                .filter(entry ->
-                        entry.insufficientThreadCount() > 0 && entry.insufficientThreadCount() < stableThreadCount)
-                .map(entry -> resumeQuery(entry.query().name()))
+                .map(entry -> entry.insufficientThreadCount() > 0 && entry.insufficientThreadCount() < stableThreadCount
+                        ? resumeQuery(entry.query().name(), "more workers run tasks")
+                        : resumeIfReplicated(entry))
                 .toList());
     }
 
-    private CompletableFuture<Catalog> resumeQuery(String name) {
-        LOGGER.info("Resuming query {}, because more workers run tasks", name);
+    private CompletableFuture<Catalog> resumeIfReplicated(QueryEntry entry) {
+        CompletableFuture<Catalog> unchanged = CompletableFuture.completedFuture(control.getCatalog());
+        if (!control.getCatalog().awaitsReplicas(entry)) {
+            return unchanged;
+        }
+        return log.describeTopic(entry.topic())
+                .thenComposeAsync(
+                        topic -> topic.filter(TopicDescription::inSync).isPresent()
+                                        && entry.equals(control.getCatalog().queries().get(entry.query().id()))
+                                ? resumeQuery(entry.query().name(), "the replicas of its topic are in sync")
+                                : unchanged,
+                        term);
+    }
+
+    private CompletableFuture<Catalog> resumeQuery(String name, String reason) {
+        LOGGER.info("Resuming query {}, because {}", name, reason);
         return editor.resumeQuery(new Statement.ResumeQuery(name, QueryOptions.DEFAULT), USER, LOGGER::warn)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {

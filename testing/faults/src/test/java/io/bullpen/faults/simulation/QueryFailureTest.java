@@ -73,9 +73,11 @@ class QueryFailureTest extends ClusterFixture {
         }
         log.setAvailable(TOPIC, false);
         assertFailsAlone("sums", "min.insync.replicas");
+        runFeed(25_000);
+        assertThat(getCatalog().failures()).hasSize(1);
         log.setAvailable(TOPIC, true);
-        execute("ALTER QUERY sums RESUME");
-        runFeed(10_000);
+        runFeed(20_000);
+        assertOutputIsCurrent("sums");
         assertOutputEqualsReference();
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
     }
@@ -129,11 +131,11 @@ class QueryFailureTest extends ClusterFixture {
                 Namespace.DEFAULT.getOutputWriterId(
                         dataflow.id(), dataflow.generation().number(), 0),
                 new LogPartition(TOPIC, 0));
+        long endOffset = log.listOffsets(TOPIC).getFirst().end();
         runFeed(10_000);
 
         assertThat(log.readCommitted(new LogPartition(TOPIC, 0), 0).nextOffset())
-                .isEqualTo(log.listOffsets(TOPIC).getFirst().end());
-        execute("ALTER QUERY sums RESUME");
+                .isGreaterThanOrEqualTo(endOffset);
         runFeed(10_000);
         simulator.runFor(3000);
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
