@@ -143,6 +143,9 @@ final class Leader {
 
     void onMessage(NodeMessage message) {
         if (message instanceof NodeMessage.Heartbeat heartbeat) {
+            if (membership.isIdReserved(heartbeat.worker(), writer.getCatalog())) {
+                return;
+            }
             workerAddresses.add(heartbeat.worker().address());
             membership.onHeartbeat(heartbeat, writer.getCatalog().version(), writer.isConnected());
             heartbeat.tasks().forEach(meter::onReport);

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.FailedWorker;
 import io.bullpen.catalog.Generation;
@@ -95,6 +96,16 @@ public final class Membership {
         this.clock = clock;
         startMillis = clock.getElapsedMillis();
         lastJoinMillis = startMillis;
+    }
+
+    /** Returns true while a new leader awaits a process at another address that has tasks under the ID of {@code worker}. */
+    public boolean isIdReserved(NodeMessage.WorkerIdentity worker, Catalog catalog) {
+        return !members.containsKey(worker.id())
+                && clock.getElapsedMillis() - startMillis < FAILURE_TIMEOUT_MILLIS
+                && catalog.dataflows().values().stream()
+                        .flatMap(dataflow -> dataflow.listCopies().stream())
+                        .flatMap(copy -> copy.tasks().stream())
+                        .anyMatch(slot -> slot.workerId().equals(worker.id()) && !slot.address().equals(worker.address()));
     }
 
     /** A process keeps its worker ID for as long as it sends heartbeats, unless another process has its address. */

@@ -134,6 +134,22 @@ class ForeignClusterTest extends ClusterFixture {
         assertThatThrownBy(() -> simulator.runFor(20_000)).rootCause().hasMessageContaining("another cluster");
     }
 
+    @Test
+    void keepsTheIdOfAWorkerWhoseDuplicateReachesANewLeaderFirst() {
+        cluster.getProcess("coordinator").kill();
+        cluster.startWorker("duplicate", "worker", 1);
+        cluster.getProcess("worker").pause();
+        cluster.startCoordinator("successor");
+        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 20_000)).isTrue();
+        simulator.runFor(700);
+        cluster.getProcess("worker").resume();
+        simulator.runFor(1000);
+
+        assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
+                .extracting(ClusterStatus.WorkerStatus::address)
+                .containsExactly("worker");
+    }
+
     private SqlEngine createEngine(Coordinator coordinator) {
         return new SqlEngine(coordinator, client, Namespace.DEFAULT, InstantSource.system());
     }
