@@ -44,7 +44,7 @@ public final class CatalogLog {
     private final NavigableMap<Long, CompletableFuture<Catalog>> waitersByOffset = new TreeMap<>();
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable String topicId;
-    private long nextOffset;
+    private volatile long nextOffset;
     private int fetchWaitMillis = FETCH_WAIT_MILLIS;
     private int nextFetchWaitMillis = FETCH_WAIT_MILLIS;
 
@@ -129,7 +129,7 @@ public final class CatalogLog {
      * do, because a commit is acknowledged before its marker is written.
      */
     public CompletableFuture<Catalog> readToEnd() {
-        return log.listOffsets(partition.topic())
+        return listCheckedOffsets()
                 .thenComposeAsync(
                         offsets -> offsets.getFirst().end() <= appliedOffset
                                 ? CompletableFuture.completedFuture(catalog)
@@ -183,6 +183,21 @@ public final class CatalogLog {
                         scope);
     }
 
+    /** Fails the scope if the topic ends below what this node has read. An older copy of the broker has the same topic ID. */
+    private CompletableFuture<List<OffsetRange>> listCheckedOffsets() {
+        long readOffset = nextOffset;
+        return log.listOffsets(partition.topic()).thenApply(offsets -> {
+            if (offsets.getFirst().end() < readOffset) {
+                var failure = new IllegalStateException(
+                        "topic \"%s\" ends at offset %d, but this node has read up to %d, so Kafka has an older copy or belongs to another cluster; restart all nodes"
+                                .formatted(partition.topic(), offsets.getFirst().end(), readOffset));
+                scope.execute(() -> scope.fail(failure));
+                throw failure;
+            }
+            return offsets;
+        });
+    }
+
     private void fetchRecords(LogReader reader) {
         if (topicId == null) {
             scope.whenDone(checkTopic(), _ -> fetchRecords(reader), failure -> retryFetch(reader, failure));
@@ -206,7 +221,7 @@ public final class CatalogLog {
 
     private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
         scope.whenDone(
-                checkTopic().thenCompose(_ -> log.listOffsets(partition.topic())),
+                checkTopic().thenCompose(_ -> listCheckedOffsets()),
                 offsets -> {
                     OffsetRange retained = offsets.getFirst();
                     if (retained.start() <= nextOffset) {

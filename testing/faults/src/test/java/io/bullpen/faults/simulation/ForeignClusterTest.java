@@ -135,6 +135,13 @@ class ForeignClusterTest extends ClusterFixture {
     }
 
     @Test
+    void exitsWhenCatalogTopicIsAnOlderCopy() {
+        log.truncateRecords(Namespace.DEFAULT.getCatalogPartition(), 2);
+
+        assertThatThrownBy(() -> simulator.runFor(20_000)).rootCause().hasMessageContaining("older copy");
+    }
+
+    @Test
     void keepsTheIdOfAWorkerWhoseDuplicateReachesANewLeaderFirst() {
         cluster.getProcess("coordinator").kill();
         cluster.startWorker("duplicate", "worker", 1);
