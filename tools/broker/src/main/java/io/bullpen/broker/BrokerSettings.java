@@ -61,16 +61,6 @@ public record BrokerSettings(
                 .toList();
     }
 
-    /** Returns true unless {@code quorum} has several brokers, each with a host of its own. */
-    public static boolean isSyncNeeded(List<String> quorum) {
-        long hostCount = quorum.stream()
-                .map(voter -> voter.replaceAll("^.*@|:[0-9]+$", "").toLowerCase(Locale.ROOT))
-                .filter(host -> !host.matches("localhost|127\\.[0-9.]+|\\[?::1]?"))
-                .distinct()
-                .count();
-        return quorum.size() == 1 || hostCount < quorum.size();
-    }
-
     /** Returns the {@code host:port} that clients connect to. */
     public String getAddress() {
         return host + ":" + port;

@@ -17,15 +17,4 @@ class BrokerPropertiesTest {
 
         assertThat(BrokerProperties.buildProperties(settings)).containsEntry("log.flush.interval.messages", "1");
     }
-
-    @ParameterizedTest
-    @CsvSource({
-        "1@a:1, true",
-        "1@a:1 2@a:2 3@b:1, true",
-        "1@127.0.0.1:1 2@127.0.0.2:1 3@localhost:2, true",
-        "1@a:1 2@b:1 3@c:1, false"
-    })
-    void needsSyncUnlessReplicasHaveSeparateHosts(String quorum, boolean expected) {
-        assertThat(BrokerSettings.isSyncNeeded(List.of(quorum.split(" ")))).isEqualTo(expected);
-    }
 }

@@ -49,8 +49,8 @@ public final class BrokerCommand implements Callable<Integer> {
             arity = "1",
             paramLabel = "BOOLEAN",
             description =
-                    "Sync each write to disk. Default: true, unless --quorum has three or more brokers on separate hosts.")
-    private @Nullable Boolean sync;
+                    "Sync each write to disk. Without it, a power loss can lose acknowledged records.")
+    private boolean sync = true;
 
     @Option(
             names = "--broker-config",
@@ -72,8 +72,7 @@ public final class BrokerCommand implements Callable<Integer> {
             description = "Admit only the holders of these credentials.")
     private @Nullable Path credentialsDirectory;
 
-    @Override
-    public Integer call() throws IOException, InterruptedException {
+    BrokerSettings buildSettings() throws IOException {
         String host = lifecycle.getHost();
         List<String> voters = Objects.requireNonNullElse(quorum, List.of(id + "@" + host + ":" + controllerPort));
         Map<String, String> overrides = new TreeMap<>(PropertiesFile.readProperties(propertiesFile));
@@ -81,15 +80,20 @@ public final class BrokerCommand implements Callable<Integer> {
         if (credentialsDirectory != null) {
             overrides.putAll(new BrokerLogin(Credentials.readDirectory(credentialsDirectory)).listBrokerProperties());
         }
-        BrokerSettings settings = new BrokerSettings(
+        return new BrokerSettings(
                 id,
                 dataDirectory,
                 host,
                 port,
                 controllerPort,
                 voters,
-                Objects.requireNonNullElse(sync, BrokerSettings.isSyncNeeded(voters)),
+                sync,
                 overrides);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BrokerSettings settings = buildSettings();
         if (!insecure) {
             checkListeners(settings);
         }
