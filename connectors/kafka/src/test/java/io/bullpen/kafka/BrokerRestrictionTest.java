@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.log.LogException;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,6 +93,15 @@ public class BrokerRestrictionTest {
             log.createTopic("kept", 1, Map.of()).join();
             assertThat(log.describeTopic("unsafe").join()).isEmpty();
         }
+    }
+
+    @Test
+    void namesEveryTopicThatRefusesACommit() {
+        List<String> topics = List.of("refusing-a", "refusing-b", "refusing-c");
+        var chunks = topics.stream().map(topic -> encodeValues(cluster.createPartition(topic), List.of("x".repeat(3 << 20)))).toList();
+        assertThatThrownBy(cluster.log.openWriter("refused").join().commit(chunks)::join)
+                .cause()
+                .isInstanceOfSatisfying(LogException.class, failure -> assertThat(failure.collectMessagesByTopic()).containsOnlyKeys(topics));
     }
 
     @Test

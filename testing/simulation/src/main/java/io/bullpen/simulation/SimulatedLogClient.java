@@ -355,12 +355,10 @@ final class SimulatedLogClient implements LogService {
 
         private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
             Map<LogPartition, OffsetRange> offsets = new HashMap<>();
-            for (RecordChunk chunk : chunks) {
-                offsets.merge(
+            LogException.collectRefusals(chunks, chunk -> offsets.merge(
                         chunk.partition(),
                         producer.appendChunk(chunk),
-                        (first, last) -> new OffsetRange(first.start(), last.end()));
-            }
+                        (first, last) -> new OffsetRange(first.start(), last.end())));
             return offsets;
         }
     }

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -191,10 +192,12 @@ public final class MetadataCache {
     }
 
     private void storeLeaders(MetadataResponse response) {
-        for (var topic : response.data().topics()) {
+        LogException.collectRefusals(response.data().topics(), topic -> {
             if (topic.errorCode() != Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
                 LogErrors.checkTopicError(topic.errorCode(), topic.name());
             }
+        });
+        for (var topic : response.data().topics()) {
             for (var reported : topic.partitions()) {
                 LogPartition partition = new LogPartition(topic.name(), reported.partitionIndex());
                 Node broker = response.brokersById().getOrDefault(reported.leaderId(), Node.noNode());

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.producer;
 
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.batch.OutgoingBatch;
@@ -91,19 +92,21 @@ public final class BatchSender {
         // Only a partition's first failure has a meaning: it makes the following batches fail as out of order.
         Set<LogPartition> failedPartitions = new HashSet<>();
         List<RetriableException> failures = new ArrayList<>();
-        for (int index = 0; index < calls.size(); index++) {
-            for (Delivery delivery : requests.get(index).deliveries) {
+        Iterator<BrokerCall> nextCalls = calls.iterator();
+        LogException.collectRefusals(requests, request -> {
+            BrokerCall call = nextCalls.next();
+            LogException.collectRefusals(request.deliveries, delivery -> {
                 try {
                     if (!failedPartitions.contains(delivery.partition())
-                            && !tryAcknowledge(delivery, findResponse(calls.get(index), delivery), pending, offsets)) {
+                            && !tryAcknowledge(delivery, findResponse(call, delivery), pending, offsets)) {
                         failedPartitions.add(delivery.partition());
                     }
                 } catch (RetriableException e) {
                     failedPartitions.add(delivery.partition());
                     failures.add(e);
                 }
-            }
-        }
+            });
+        });
         if (!failures.isEmpty()) {
             throw failures.getFirst();
         }

@@ -1,5 +1,8 @@
 package io.bullpen.environment.log;
 
+import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import io.bullpen.environment.Scope;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,41 @@ public final class LogException extends RuntimeException {
     /** Returns true if {@code failure}, which may be that of a future, has the reason {@link Reason#DATA_MISSING}. */
     public static boolean isDataMissing(Throwable failure) {
         return Scope.unwrapFailure(failure) instanceof LogException cause && cause.reason == Reason.DATA_MISSING;
+    }
+
+    /** Runs {@code action} for each item, and continues after a topic's refusal. It then throws that, with later failures suppressed. */
+    public static <T> void collectRefusals(Iterable<T> items, Consumer<T> action) {
+        LogException first = null;
+        for (T item : items) {
+            try {
+                action.accept(item);
+            } catch (RuntimeException e) {
+                if (first != null) {
+                    first.addSuppressed(e);
+                } else if (e instanceof LogException refusal && refusal.reason == Reason.REFUSED && refusal.topic != null) {
+                    first = refusal;
+                } else {
+                    throw e;
+                }
+            }
+        }
+        if (first != null) {
+            throw first;
+        }
+    }
+
+    /** Returns the first message for each topic that this failure or a suppressed one names. */
+    public SortedMap<String, String> collectMessagesByTopic() {
+        SortedMap<String, String> messages = new TreeMap<>();
+        if (topic != null) {
+            messages.put(topic, String.valueOf(getMessage()));
+        }
+        for (Throwable suppressed : getSuppressed()) {
+            if (suppressed instanceof LogException other) {
+                other.collectMessagesByTopic().forEach(messages::putIfAbsent);
+            }
+        }
+        return messages;
     }
 
     public Reason getReason() {

@@ -109,6 +109,7 @@ public sealed interface NodeMessage {
      *
      * @param topic the topic that is missing or has refused a request, if that is the cause
      * @param queryIds the queries whose operator has failed, or the largest ones if {@code memoryExhausted}
+     * @param messagesByTopic the cause for each topic that has refused the same request as {@code topic}
      */
     record GenerationFailure(
             int dataflowId,
@@ -118,7 +119,11 @@ public sealed interface NodeMessage {
             List<String> unreachableAddresses,
             @Nullable String topic,
             List<Integer> queryIds,
-            boolean memoryExhausted) {
+            boolean memoryExhausted, Map<String, String> messagesByTopic) {
+        public GenerationFailure(int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses, @Nullable String topic, List<Integer> queryIds, boolean memoryExhausted) {
+            this(dataflowId, generation, message, permanent, unreachableAddresses, topic, queryIds, memoryExhausted, Map.of());
+        }
+
         public GenerationFailure(
                 int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses) {
             this(dataflowId, generation, message, permanent, unreachableAddresses, null, List.of(), false);
@@ -146,7 +151,7 @@ public sealed interface NodeMessage {
                     addresses,
                     later.topic,
                     later.queryIds,
-                    later.memoryExhausted);
+                    later.memoryExhausted, later.messagesByTopic);
         }
     }
 }

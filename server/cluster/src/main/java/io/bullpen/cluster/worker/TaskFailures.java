@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.Map;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.graph.OperatorException;
@@ -44,7 +45,8 @@ final class TaskFailures {
                 List.of(),
                 failure instanceof LogException logFailure ? logFailure.getTopic() : null,
                 listCausingQueries(failure, lastStatus),
-                failure instanceof MemoryExhaustedException || failure instanceof OutOfMemoryError);
+                failure instanceof MemoryExhaustedException || failure instanceof OutOfMemoryError,
+ failure instanceof LogException refusal ? refusal.collectMessagesByTopic() : Map.of());
     }
 
     private static List<Integer> listCausingQueries(Throwable failure, @Nullable TaskStatus lastStatus) {

@@ -78,6 +78,10 @@ record QueryIsolation(LogService log, Namespace namespace) {
             if (topics.size() == 1 || failure.memoryExhausted() || !topics.containsAll(runningTopics)) {
                 topics.forEach(topic -> reasonsByTopic.put(topic, failure.message()));
             }
+            // While a shared topic refuses writes too, failing more queries would let no other query run.
+            if (collectTopics(entries, _ -> true).containsAll(failure.messagesByTopic().keySet())) {
+                failure.messagesByTopic().forEach(reasonsByTopic::putIfAbsent);
+            }
         }
         return reasonsByTopic;
     }

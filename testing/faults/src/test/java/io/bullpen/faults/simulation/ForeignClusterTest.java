@@ -145,12 +145,10 @@ class ForeignClusterTest extends ClusterFixture {
     void keepsTheIdOfAWorkerWhoseDuplicateReachesANewLeaderFirst() {
         cluster.getProcess("coordinator").kill();
         cluster.startWorker("duplicate", "worker", 1);
-        cluster.getProcess("worker").pause();
         cluster.startCoordinator("successor");
         assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 20_000)).isTrue();
-        simulator.runFor(700);
-        cluster.getProcess("worker").resume();
-        simulator.runFor(1000);
+        cluster.getProcess("worker").pause(700);
+        simulator.runFor(1700);
 
         assertThat(cluster.findLeader().orElseThrow().getStatus().workers())
                 .extracting(ClusterStatus.WorkerStatus::address)

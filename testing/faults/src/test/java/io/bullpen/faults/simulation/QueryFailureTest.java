@@ -83,6 +83,20 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
+    void failsTheQueriesOfSeveralRefusingTopicsInOneRestart() {
+        execute("ALTER TABLE events SET ('parallelism' = '1')");
+        List<String> names = IntStream.range(0, 7).mapToObj(index -> "sums" + index).toList();
+        names.forEach(this::createSums);
+        runFeed(20_000);
+        int generation = getProgress("totals").progress().dataflow().generation().number();
+
+        names.forEach(name -> log.setWritable("bullpen.results." + name, false));
+
+        names.forEach(name -> assertFailsAlone(name, name + " denies writes"));
+        assertThat(getProgress("totals").progress().dataflow().generation().number()).isEqualTo(generation + 1);
+    }
+
+    @Test
     void failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired() {
         log.markUnverified(TOPIC);
         cluster.getProcess("worker").kill();
