@@ -1,7 +1,7 @@
 # K6: The repair of a split transaction expires after a day, and a paused fencer can hide the split
 
 - State: partly fixed
-- Test: `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`
+- Test: `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired`
 - Found by: the project's own record
 
 Both cases lost committed rows on a real broker, with both transaction versions. [kafka-safety.md](kafka-safety.md) describes the repair.
@@ -24,5 +24,14 @@ a new writer. That tests the engine's use of the repair in random seeds; the Kaf
 
 **Cost.** One more replicated write per fenced writer. After an abort by timeout, the fencer reads the last seconds of every output partition. Neither was timed.
 
-**Open.** After `transactional.id.expiration.ms`, a week by default, nothing relates the ID to its producer (expected failure
-`TransactionSafetyTest.completesASplitTransactionWhoseIdHasExpired`). Position records would have to store the producer ID. The default retention removes the aborted rows at the same age.
+**An expired transactional ID.** After `transactional.id.expiration.ms`, nothing at the coordinator relates the ID to its producer. No format had to change: a position record names its
+generation and task, and its batch has the producer ID. The fencer looks that up, and commits the copies under the ID's new producer. The ID stays marked until then, and a partition
+in which the new producer has committed needs no copy, so the repair can be repeated. A new leader no longer truncates the position topic before each inherited generation runs or is fenced.
+The cost is one more read of the position topic for an unknown ID. The test uses an ID that Kafka has never seen, for which it answers alike.
+
+**Expired results.** The fencer reports a topic if a changed coordinator has aborted the last transaction, and retention may have removed that transaction's records from the topic. Its query fails with
+that reason, and `RESUME` accepts the risk. The transaction may well have been whole: that cannot be known any more.
+
+**Open.** No repair of that case exists. If the position is aborted and the result segment is deleted, Kafka holds the same bytes whether or not a consumer has read the rows as committed,
+so writing them again and omitting them are each wrong in one of the two histories. Rows whose position is committed could be computed again, which was not built (expected failure
+`completesASplitTransactionWhoseResultsHaveExpired`). The report is lost if the leader fails before it activates the generation, and is only an error in the log for a side output with a retention.

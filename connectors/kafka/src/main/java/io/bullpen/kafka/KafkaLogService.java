@@ -1,8 +1,7 @@
 package io.bullpen.kafka;
 
-import io.bullpen.environment.log.WriterIdParser;
-import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
@@ -15,6 +14,7 @@ import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.RoutingLogService;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.client.BrokerHealth;
@@ -44,7 +44,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import javax.security.auth.login.LoginException;
@@ -294,7 +293,8 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
+    public CompletableFuture<FencingResult> fenceWriters(
+            List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
         return Futures.collectAll(transactionalIds.stream()

@@ -1,12 +1,12 @@
 package io.bullpen.kafka;
 
-import io.bullpen.environment.log.LogException;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
@@ -84,11 +84,19 @@ public class BrokerRestrictionTest {
             log.createTopic("safe-default", 1, Map.of()).join();
         }
         Map<String, String> properties = Map.of(
-                "unclean.leader.election.enable", "true", "create.topic.policy.class.name", TopicPolicy.class.getName());
-        try (var unsafe = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1).getFirst().withProperties(properties)));
+                "unclean.leader.election.enable",
+                "true",
+                "create.topic.policy.class.name",
+                TopicPolicy.class.getName());
+        try (var unsafe = new BrokerCluster(List.of(
+                        BrokerSettings.forLoopback(directory, 1).getFirst().withProperties(properties)));
                 KafkaLogService log = unsafe.openService(Map.of())) {
             log.requireSafeTopics();
-            assertFails(log.createTopic("unsafe", 1, Map.of()), Reason.REFUSED, "unclean.leader.election.enable=false", "--unsafe-topics keep");
+            assertFails(
+                    log.createTopic("unsafe", 1, Map.of()),
+                    Reason.REFUSED,
+                    "unclean.leader.election.enable=false",
+                    "--unsafe-topics keep");
             unsafe.createPartition("kept");
             log.createTopic("kept", 1, Map.of()).join();
             assertThat(log.describeTopic("unsafe").join()).isEmpty();
@@ -98,10 +106,14 @@ public class BrokerRestrictionTest {
     @Test
     void namesEveryTopicThatRefusesACommit() {
         List<String> topics = List.of("refusing-a", "refusing-b", "refusing-c");
-        var chunks = topics.stream().map(topic -> encodeValues(cluster.createPartition(topic), List.of("x".repeat(3 << 20)))).toList();
+        var chunks = topics.stream()
+                .map(topic -> encodeValues(cluster.createPartition(topic), List.of("x".repeat(3 << 20))))
+                .toList();
         assertThatThrownBy(cluster.log.openWriter("refused").join().commit(chunks)::join)
                 .cause()
-                .isInstanceOfSatisfying(LogException.class, failure -> assertThat(failure.collectMessagesByTopic()).containsOnlyKeys(topics));
+                .isInstanceOfSatisfying(
+                        LogException.class,
+                        failure -> assertThat(failure.collectMessagesByTopic()).containsOnlyKeys(topics));
     }
 
     @Test

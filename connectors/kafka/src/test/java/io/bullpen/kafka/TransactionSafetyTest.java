@@ -1,11 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.data.EncodedRecords;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
-import java.util.Optional;
-import io.bullpen.environment.log.WriterIdParser;
-import io.bullpen.environment.log.FencingResult;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,10 +8,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.yammer.metrics.core.Meter;
 import io.bullpen.broker.BrokerSettings;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EncodedRecords;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
@@ -32,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -277,6 +277,23 @@ class TransactionSafetyTest {
         assertValues("first", "second", "third");
     }
 
+    @Test
+    @ExpectedFailure(bug = "K42", message = "round trips of the fencing")
+    void fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition() {
+        List<LogPartition> results = cluster.createPartitions(resultTopic, 50);
+        commitValue("first");
+        writeChunks(Stream.concat(partitions.stream(), results.stream())
+                .map(partition -> encodeValues(partition, List.of("aborted")))
+                .toList());
+        cluster.stopBroker(0);
+        cluster.startBroker(0);
+        // This returns when the coordinator of the writer has loaded its state.
+        coordinator.addPartitions(producer, partitions);
+        assertThat(fenceWithInterruption(0, () -> {}))
+                .as("round trips of the fencing")
+                .isLessThan(results.size());
+    }
+
     /** Kafka answers for an expired transactional ID as for one that was never used. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -291,7 +308,9 @@ class TransactionSafetyTest {
             // A fencer that fails after the repair leaves the ID unchecked.
             InitProducerIdRequest.Builder request = buildInitRequest(59_998);
             request.data.setTransactionalId(name + "-expired");
-            session.runWithRetries(() -> session.callAnyBroker(request, InitProducerIdResponse.class).error().maybeThrow());
+            session.runWithRetries(() -> session.callAnyBroker(request, InitProducerIdResponse.class)
+                    .error()
+                    .maybeThrow());
         }
     }
 
@@ -314,6 +333,17 @@ class TransactionSafetyTest {
         }
         expireRecords(result);
         assertThat(fenceKeyedWriter(name + idSuffix)).isEqualTo(FencingResult.COMPLETE);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K6", message = "records of the split transaction")
+    void completesASplitTransactionWhoseResultsHaveExpired() throws Exception {
+        LogPartition result = abortSplitBetweenTopics(/* isResultCommitted= */ false);
+        expireRecords(result);
+        fenceKeyedWriter(name);
+        assertThat(cluster.readValues(result))
+                .as("records of the split transaction")
+                .containsExactly("second");
     }
 
     /** The topic refuses the abort marker too, and Kafka does not repeat that. */
@@ -437,7 +467,8 @@ class TransactionSafetyTest {
         LogPartition result = cluster.createPartition(resultTopic);
         writeKeyedRecords(result);
         markerCoordinatorAge = 1;
-        assertThat(sendCommitMarker(isResultCommitted ? result : partitions.getFirst(), producer.epoch() + transactionVersion - 1))
+        assertThat(sendCommitMarker(
+                        isResultCommitted ? result : partitions.getFirst(), producer.epoch() + transactionVersion - 1))
                 .containsExactly(Errors.NONE);
         abortTransaction();
         List.of(partitions.getFirst(), result).forEach(cluster::readValues);
@@ -447,17 +478,29 @@ class TransactionSafetyTest {
     private void writeKeyedRecords(LogPartition result) {
         ByteWriter records = new ByteWriter();
         EncodedRecords.appendRecord(records, ByteSlice.ofUtf8("key"), ByteSlice.ofUtf8("second"));
-        writeChunks(List.of(new RecordChunk(partitions.getFirst(), records.toSlice()), new RecordChunk(result, records.toSlice())));
+        writeChunks(List.of(
+                new RecordChunk(partitions.getFirst(), records.toSlice()), new RecordChunk(result, records.toSlice())));
     }
 
     private FencingResult fenceKeyedWriter(String transactionalId) {
-        return cluster.log.fenceWriters(List.of(transactionalId), List.of(name, resultTopic), (_, _) -> Optional.of(transactionalId)).join();
+        return cluster.log
+                .fenceWriters(
+                        List.of(transactionalId), List.of(name, resultTopic), (_, _) -> Optional.of(transactionalId))
+                .join();
     }
 
     private static void expireRecords(LogPartition partition) throws Exception {
         cluster.readValues(partition);
         setConfiguration(ConfigResource.Type.TOPIC, partition.topic(), "retention.ms", "1");
-        cluster.log.deleteRecords(partition, cluster.log.listOffsets(partition.topic()).join().getFirst().end()).join();
+        cluster.log
+                .deleteRecords(
+                        partition,
+                        cluster.log
+                                .listOffsets(partition.topic())
+                                .join()
+                                .getFirst()
+                                .end())
+                .join();
     }
 
     private void commitAndAwaitMarkers() {
@@ -548,8 +591,8 @@ class TransactionSafetyTest {
                 partition -> assertThat(cluster.readValues(partition)).containsExactly(expected));
     }
 
-    /** Runs {@code interruption} after the broker has sent response {@code responseNumber} to the fencer. */
-    private void fenceWithInterruption(int responseNumber, Runnable interruption) {
+    /** Runs {@code interruption} after the broker has sent response {@code responseNumber} to the fencer. Returns the response count. */
+    private int fenceWithInterruption(int responseNumber, Runnable interruption) {
         AtomicInteger responseCount = new AtomicInteger();
         MemoryPool memory = new SimpleMemoryPool(1 << 30, 1 << 24, false, null) {
             @Override
@@ -561,8 +604,10 @@ class TransactionSafetyTest {
             }
         };
         try (BrokerSession fencerSession = cluster.openSession(memory)) {
-            new WriterFencer(fencerSession, List.of(name, resultTopic), WriterIdParser.NONE).fenceWriters(List.of(name));
+            new WriterFencer(fencerSession, List.of(name, resultTopic), WriterIdParser.NONE)
+                    .fenceWriters(List.of(name));
         }
+        return responseCount.get();
     }
 
     private void expireProducers() throws Exception {

@@ -112,7 +112,8 @@ public record Catalog(
     /** Returns true if {@code entry} is suspended because its topic lacked replicas. The leader then resumes it. */
     public boolean awaitsReplicas(QueryEntry entry) {
         return findFailure(entry.topic())
-                .filter(failure -> failure.reason().equals(entry.suspension()) && !failure.stalledWriterIds().isEmpty())
+                .filter(failure -> failure.reason().equals(entry.suspension())
+                        && !failure.stalledWriterIds().isEmpty())
                 .isPresent();
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle;
 
-import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -9,6 +8,7 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.formats.confluent.RegistryClient;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,8 @@ final class DryRunLog implements LogService {
     }
 
     @Override
-    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
+    public CompletableFuture<FencingResult> fenceWriters(
+            List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         throw new UnsupportedOperationException("a dry run has no writers");
     }
 

@@ -1,9 +1,8 @@
 package io.bullpen.simulation;
 
-import io.bullpen.environment.log.WriterIdParser;
-import io.bullpen.environment.log.FencingResult;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
@@ -16,11 +15,11 @@ import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.environment.log.WriterIdParser;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -105,12 +104,14 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
-    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
+    public CompletableFuture<FencingResult> fenceWriters(
+            List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         return Futures.collectAll(transactionalIds.stream()
                         .map(id -> process.awaitRequestDelay(id)
                                 .thenCompose(_ -> sendRequest(() -> log.fenceWriter(id, atomicTopics))))
                         .toList())
-                .thenApply(topics -> new FencingResult(topics.stream().flatMap(List::stream).collect(Collectors.toSet()), log.pollUnverifiedTopics()));
+                .thenApply(topics -> new FencingResult(
+                        topics.stream().flatMap(List::stream).collect(Collectors.toSet()), log.pollUnverifiedTopics()));
     }
 
     @Override
@@ -355,10 +356,12 @@ final class SimulatedLogClient implements LogService {
 
         private Map<LogPartition, OffsetRange> appendChunks(List<RecordChunk> chunks) {
             Map<LogPartition, OffsetRange> offsets = new HashMap<>();
-            LogException.collectRefusals(chunks, chunk -> offsets.merge(
-                        chunk.partition(),
-                        producer.appendChunk(chunk),
-                        (first, last) -> new OffsetRange(first.start(), last.end())));
+            LogException.collectRefusals(
+                    chunks,
+                    chunk -> offsets.merge(
+                            chunk.partition(),
+                            producer.appendChunk(chunk),
+                            (first, last) -> new OffsetRange(first.start(), last.end())));
             return offsets;
         }
     }

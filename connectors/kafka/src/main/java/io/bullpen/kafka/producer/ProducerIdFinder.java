@@ -20,7 +20,8 @@ record ProducerIdFinder(BrokerSession session, WriterIdParser parser) {
      * the producers of {@code statuses}, which have not expired.
      */
     Map<String, Long> findProducerIds(String topic, List<TransactionStatus> statuses) {
-        List<Long> currentIds = statuses.stream().map(TransactionStatus::producerId).toList();
+        List<Long> currentIds =
+                statuses.stream().map(TransactionStatus::producerId).toList();
         List<LogPartition> partitions = session.getMetadata().loadPartitions(topic);
         List<OffsetRange> ranges = OffsetLister.listConfirmedRanges(session, partitions);
         FetchClient client = new FetchClient(session);
@@ -28,7 +29,9 @@ record ProducerIdFinder(BrokerSession session, WriterIdParser parser) {
         for (int index = 0; index < partitions.size(); index++) {
             long offset = ranges.get(index).start();
             while (offset < ranges.get(index).end()) {
-                for (RecordBatch batch : client.fetchUncommitted(partitions.get(index), offset, ProducerTail.FETCH_BYTES).batches()) {
+                for (RecordBatch batch : client.fetchUncommitted(
+                                partitions.get(index), offset, ProducerTail.FETCH_BYTES)
+                        .batches()) {
                     offset = batch.nextOffset();
                     if (!batch.isControlBatch() && !currentIds.contains(batch.producerId())) {
                         addWriters(batch, producerIdsByWriter);
@@ -42,7 +45,8 @@ record ProducerIdFinder(BrokerSession session, WriterIdParser parser) {
     private void addWriters(RecordBatch batch, Map<String, Long> producerIdsByWriter) {
         for (var record : batch) {
             if (record.hasKey() && record.hasValue()) {
-                parser.parseWriterId(ByteSlice.of(Utils.toArray(record.key())), ByteSlice.of(Utils.toArray(record.value())))
+                parser.parseWriterId(
+                                ByteSlice.of(Utils.toArray(record.key())), ByteSlice.of(Utils.toArray(record.value())))
                         .ifPresent(id -> producerIdsByWriter.put(id, batch.producerId()));
             }
         }

@@ -140,7 +140,7 @@ final class ProducerTail {
             earliestOwnMarkerMillis = Math.min(earliestOwnMarkerMillis, batch.maxTimestamp());
             if (nextMarker == ControlRecordType.ABORT && abortMarkerEpoch < 0) {
                 abortMarkerEpoch = batch.producerEpoch();
- abortCoordinatorEpoch = nextCoordinatorEpoch;
+                abortCoordinatorEpoch = nextCoordinatorEpoch;
             }
         } else if (nextMarker == ControlRecordType.COMMIT) {
             committedEpoch = batch.producerEpoch();

@@ -88,13 +88,17 @@ final class TailFinder {
         long ageMillis = System.currentTimeMillis() - writtenMillis;
         Map<LogPartition, OffsetRange> ranges = listReadableRanges(partitions);
         ranges.values().removeIf(range -> range.start() == 0);
-        Map<LogPartition, Long> writtenOffsets = OffsetLister.listOffsets(session, List.copyOf(ranges.keySet()), writtenMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
+        Map<LogPartition, Long> writtenOffsets = OffsetLister.listOffsets(
+                session, List.copyOf(ranges.keySet()), writtenMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
         return ranges.entrySet().stream()
-                .filter(entry -> writtenOffsets.getOrDefault(entry.getKey(), -1L) <= entry.getValue().start())
+                .filter(entry -> writtenOffsets.getOrDefault(entry.getKey(), -1L)
+                        <= entry.getValue().start())
                 .map(entry -> entry.getKey().topic())
                 .distinct()
-                .filter(topic -> new TopicClient(session, topic).describeTopic()
-                        .filter(description -> description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis)
+                .filter(topic -> new TopicClient(session, topic)
+                        .describeTopic()
+                        .filter(description ->
+                                description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis)
                         .isPresent())
                 .toList();
     }

@@ -233,7 +233,8 @@ public final class TransactionCoordinatorClient {
             if (response instanceof AddPartitionsToTxnResponse addition) {
                 addition.errors()
                         .values()
-                        .forEach(errors -> LogException.collectRefusals(errors.entrySet(), error -> checkAddition(error.getKey(), error.getValue())));
+                        .forEach(errors -> LogException.collectRefusals(
+                                errors.entrySet(), error -> checkAddition(error.getKey(), error.getValue())));
             }
             response.errorCounts().keySet().forEach(Errors::maybeThrow);
             coordinator = broker;

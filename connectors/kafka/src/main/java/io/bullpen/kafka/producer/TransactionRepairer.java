@@ -1,8 +1,7 @@
 package io.bullpen.kafka.producer;
 
-import java.util.HashSet;
-import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.kafka.batch.OutgoingBatch;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,7 +67,7 @@ final class TransactionRepairer {
 
     TransactionRepairer(BrokerSession session, List<String> topics, WriterIdParser parser) {
         this.session = session;
- this.parser = parser;
+        this.parser = parser;
         this.topics = new ArrayList<>(topics);
         inspector = new TransactionInspector(session);
     }
@@ -116,11 +116,14 @@ final class TransactionRepairer {
     /** Returns the earlier producer ID of each of {@code transactionalIds} that has expired and is not checked yet. */
     Map<String, Long> findExpiredProducers(Set<String> transactionalIds, List<TransactionStatus> statuses) {
         Set<String> uncheckedIds = new HashSet<>(transactionalIds);
-        statuses.stream().filter(status -> !status.isUnchecked()).forEach(status -> uncheckedIds.remove(status.transactionalId()));
+        statuses.stream()
+                .filter(status -> !status.isUnchecked())
+                .forEach(status -> uncheckedIds.remove(status.transactionalId()));
         if (uncheckedIds.isEmpty() || topics.isEmpty() || parser.equals(WriterIdParser.NONE)) {
             return Map.of();
         }
-        Map<String, Long> producerIds = new ProducerIdFinder(session, parser).findProducerIds(topics.getFirst(), statuses);
+        Map<String, Long> producerIds =
+                new ProducerIdFinder(session, parser).findProducerIds(topics.getFirst(), statuses);
         producerIds.keySet().retainAll(uncheckedIds);
         return producerIds;
     }
@@ -164,16 +167,22 @@ final class TransactionRepairer {
                     status,
                     selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
                     missing,
-                    expiredProducerId == null ? TransactionStatus.REPAIR_TIMEOUT_MILLIS : TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
+                    expiredProducerId == null
+                            ? TransactionStatus.REPAIR_TIMEOUT_MILLIS
+                            : TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
         }
     }
 
     /** Returns the missing batches of an expired producer. Its successor in {@code status} has committed only copies of them. */
-    private Map<LogPartition, Deque<OutgoingBatch>> findUncopiedBatches(TailFinder finder, TransactionStatus status, long expiredProducerId) {
+    private Map<LogPartition, Deque<OutgoingBatch>> findUncopiedBatches(
+            TailFinder finder, TransactionStatus status, long expiredProducerId) {
         Map<LogPartition, ProducerTail> tails =
                 finder.searchTails(status.forExpiredProducer(expiredProducerId), Set.of(), /* mayHaveExpired= */ true);
         Map<LogPartition, Deque<OutgoingBatch>> missing = selectMissingBatches(tails);
-        long earliestMillis = tails.values().stream().mapToLong(ProducerTail::getEarliestOwnMarkerMillis).min().orElse(0);
+        long earliestMillis = tails.values().stream()
+                .mapToLong(ProducerTail::getEarliestOwnMarkerMillis)
+                .min()
+                .orElse(0);
         finder.readTailsFrom(status, missing.keySet(), earliestMillis).forEach((partition, copies) -> {
             if (copies.getCommittedEpoch() >= 0) {
                 missing.remove(partition);
@@ -195,7 +204,8 @@ final class TransactionRepairer {
     }
 
     private static RuntimeException createUnreadableError(TransactionStatus status, Set<LogPartition> unreadable) {
-        return Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas".formatted(status.transactionalId(), unreadable));
+        return Errors.OFFSET_NOT_AVAILABLE.exception("the last transaction of %s may be split, and %s lack replicas"
+                .formatted(status.transactionalId(), unreadable));
     }
 
     /**
@@ -342,7 +352,10 @@ final class TransactionRepairer {
     }
 
     private void completeCommit(
-            TransactionStatus status, List<LogPartition> hanging, Map<LogPartition, Deque<OutgoingBatch>> missing, int timeoutMillis) {
+            TransactionStatus status,
+            List<LogPartition> hanging,
+            Map<LogPartition, Deque<OutgoingBatch>> missing,
+            int timeoutMillis) {
         Set<LogPartition> partitions = new LinkedHashSet<>(hanging);
         partitions.addAll(missing.keySet());
         if (partitions.isEmpty()) {
@@ -354,8 +367,7 @@ final class TransactionRepairer {
                 partitions);
         var coordinator = new TransactionCoordinatorClient(session, status.transactionalId());
         // This fails if another fencer has finished meanwhile. One that has not sends the same sequence numbers.
-        ProducerIdentity producer =
-                coordinator.incrementEpoch(status.getIdentity(), timeoutMillis);
+        ProducerIdentity producer = coordinator.incrementEpoch(status.getIdentity(), timeoutMillis);
         coordinator.addPartitions(producer, partitions);
         var _ = new BatchSender(session, producer).sendBatches(missing);
         var _ = coordinator.commitTransaction(producer);

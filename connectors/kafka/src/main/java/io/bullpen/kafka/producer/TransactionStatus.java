@@ -48,7 +48,14 @@ record TransactionStatus(
 
     /** Describes the unknown last transaction of the producer that had this ID until it expired. */
     TransactionStatus forExpiredProducer(long expiredProducerId) {
-        return new TransactionStatus(transactionalId, expiredProducerId, epoch, TransactionState.EMPTY, Set.of(), /* startMillis= */ -1, UNCHECKED_TIMEOUT_MILLIS);
+        return new TransactionStatus(
+                transactionalId,
+                expiredProducerId,
+                epoch,
+                TransactionState.EMPTY,
+                Set.of(),
+                /* startMillis= */ -1,
+                UNCHECKED_TIMEOUT_MILLIS);
     }
 
     boolean hasEnded() {

@@ -1,8 +1,8 @@
 package io.bullpen.kafka.producer;
 
-import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MonotonicTime;
@@ -107,7 +107,8 @@ public final class WriterFencer {
             Map<String, Node> coordinators,
             List<TransactionStatus> statuses,
             Stopwatch statusAge,
-            Set<String> pendingIds, Set<String> unrepairedIds) {
+            Set<String> pendingIds,
+            Set<String> unrepairedIds) {
         Map<String, InitProducerIdRequest.Builder> requests = new LinkedHashMap<>();
         for (String id : pendingIds) {
             InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
@@ -119,8 +120,9 @@ public final class WriterFencer {
         Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
         try {
             incrementEpochs(coordinators, requests, (id, response) -> {
-                if (!unrepairedIds.contains(id) && (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
-                        || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS)) {
+                if (!unrepairedIds.contains(id)
+                        && (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
+                                || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS)) {
                     InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
                     request.data.setProducerId(response.producerId()).setProducerEpoch(response.producerEpoch());
                     confirmations.put(id, request);

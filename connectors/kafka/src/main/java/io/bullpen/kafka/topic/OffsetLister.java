@@ -124,7 +124,8 @@ public record OffsetLister(BrokerSession session, String topic) {
     }
 
     /** Asks the loaded leaders of {@code partitions}, all at once, for the offsets at {@code timestamp}. */
-    public static Map<LogPartition, Long> listOffsets(BrokerSession session, List<LogPartition> partitions, long timestamp) {
+    public static Map<LogPartition, Long> listOffsets(
+            BrokerSession session, List<LogPartition> partitions, long timestamp) {
         return listOffsets(session, partitions, _ -> timestamp, IsolationLevel.READ_UNCOMMITTED);
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.kafka.topic;
 
-import org.apache.kafka.common.errors.PolicyViolationException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerClient;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;

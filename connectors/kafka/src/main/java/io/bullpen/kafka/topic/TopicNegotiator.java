@@ -1,6 +1,5 @@
 package io.bullpen.kafka.topic;
 
-import org.apache.kafka.common.errors.PolicyViolationException;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MetadataCache;
 import io.bullpen.kafka.client.MonotonicTime;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
@@ -95,8 +95,10 @@ final class TopicNegotiator {
 
     /** A principal that may not describe the topic's settings gets a negative replication factor in {@code outcome}. */
     private void checkSafeguards(TopicLayout layout, CreatableTopicResult outcome) {
-        Map<String, String> settings = layout.withDefaults(readSettings(outcome)).settings();
-        List<String> missing = new TopicDurability(outcome.replicationFactor(), settings).listMissingSafeguards(brokerCount);
+        Map<String, String> settings =
+                layout.withDefaults(readSettings(outcome)).settings();
+        List<String> missing =
+                new TopicDurability(outcome.replicationFactor(), settings).listMissingSafeguards(brokerCount);
         if (requiresSafeguards && outcome.replicationFactor() > 0 && !missing.isEmpty()) {
             throw new PolicyViolationException(
                     "Kafka refuses %s, without which it can lose records; allow that in its topic policy, or start the coordinators with --unsafe-topics keep"

@@ -1,9 +1,9 @@
 package io.bullpen.environment.log;
 
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import io.bullpen.environment.Scope;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A failed operation on the log. */
@@ -35,7 +35,9 @@ public final class LogException extends RuntimeException {
             } catch (RuntimeException e) {
                 if (first != null) {
                     first.addSuppressed(e);
-                } else if (e instanceof LogException refusal && refusal.reason == Reason.REFUSED && refusal.topic != null) {
+                } else if (e instanceof LogException refusal
+                        && refusal.reason == Reason.REFUSED
+                        && refusal.topic != null) {
                     first = refusal;
                 } else {
                     throw e;

@@ -52,11 +52,13 @@ public interface LogService extends AutoCloseable {
      *
      * @param parser applies to the records of the first topic
      */
-    CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser);
+    CompletableFuture<FencingResult> fenceWriters(
+            List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser);
 
     /** Fences writers whose records name no writer, and returns the {@link FencingResult#unavailableTopics}. */
     default CompletableFuture<Set<String>> fenceWriters(List<String> transactionalIds, List<String> atomicTopics) {
-        return fenceWriters(transactionalIds, atomicTopics, WriterIdParser.NONE).thenApply(FencingResult::unavailableTopics);
+        return fenceWriters(transactionalIds, atomicTopics, WriterIdParser.NONE)
+                .thenApply(FencingResult::unavailableTopics);
     }
 
     /**

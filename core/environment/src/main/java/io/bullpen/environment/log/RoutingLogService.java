@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -103,7 +102,8 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
-    public CompletableFuture<FencingResult> fenceWriters(List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
+    public CompletableFuture<FencingResult> fenceWriters(
+            List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         return home.fenceWriters(transactionalIds, atomicTopics, parser);
     }
 

@@ -48,8 +48,7 @@ public final class BrokerCommand implements Callable<Integer> {
             names = "--sync",
             arity = "1",
             paramLabel = "BOOLEAN",
-            description =
-                    "Sync each write to disk. Without it, a power loss can lose acknowledged records.")
+            description = "Sync each write to disk. Without it, a power loss can lose acknowledged records.")
     private boolean sync = true;
 
     @Option(
@@ -80,15 +79,7 @@ public final class BrokerCommand implements Callable<Integer> {
         if (credentialsDirectory != null) {
             overrides.putAll(new BrokerLogin(Credentials.readDirectory(credentialsDirectory)).listBrokerProperties());
         }
-        return new BrokerSettings(
-                id,
-                dataDirectory,
-                host,
-                port,
-                controllerPort,
-                voters,
-                sync,
-                overrides);
+        return new BrokerSettings(id, dataDirectory, host, port, controllerPort, voters, sync, overrides);
     }
 
     @Override

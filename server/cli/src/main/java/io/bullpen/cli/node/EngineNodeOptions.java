@@ -1,18 +1,18 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.kafka.KafkaLogService;
-import java.util.function.Consumer;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;
 import io.bullpen.exchange.transport.NettyTransport;
 import io.bullpen.exchange.transport.TransportSettings;
+import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.kafka.TableAccess;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,7 +70,8 @@ final class EngineNodeOptions {
     }
 
     /** Opens resources that last as long as the process. */
-    NodeEnvironment openEnvironment(String host, @Nullable Credentials credentials, Consumer<KafkaLogService> logConfigurer)
+    NodeEnvironment openEnvironment(
+            String host, @Nullable Credentials credentials, Consumer<KafkaLogService> logConfigurer)
             throws IOException, InterruptedException {
         Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
         TableAccess access = credentials == null

@@ -1,17 +1,16 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.catalog.PositionLog;
-import io.bullpen.environment.log.FencingResult;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,7 +32,10 @@ public record GenerationWriters(LogService log, Namespace namespace) {
                 .flatMap(Function.identity())
                 .distinct()
                 .toList();
-        return log.fenceWriters(listWriterIds(dataflow), topics, (key, value) -> PositionLog.parseWriterId(namespace, dataflow.id(), key, value));
+        return log.fenceWriters(
+                listWriterIds(dataflow),
+                topics,
+                (key, value) -> PositionLog.parseWriterId(namespace, dataflow.id(), key, value));
     }
 
     /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */

@@ -105,7 +105,8 @@ public final class Membership {
                 && catalog.dataflows().values().stream()
                         .flatMap(dataflow -> dataflow.listCopies().stream())
                         .flatMap(copy -> copy.tasks().stream())
-                        .anyMatch(slot -> slot.workerId().equals(worker.id()) && !slot.address().equals(worker.address()));
+                        .anyMatch(slot -> slot.workerId().equals(worker.id())
+                                && !slot.address().equals(worker.address()));
     }
 
     /** A process keeps its worker ID for as long as it sends heartbeats, unless another process has its address. */

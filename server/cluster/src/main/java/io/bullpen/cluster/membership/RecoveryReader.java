@@ -1,8 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.bullpen.environment.log.FencingResult;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
@@ -15,10 +12,12 @@ import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogService;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,15 +44,11 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
         return fenced.thenCompose(fencing -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
                 .thenCompose(recovery -> isolator.prepareIsolation(
-                                catalog,
-                                dataflow.id(),
-                                recovery,
-                                addTopicFailures(failures, dataflow, fencing))
+                                catalog, dataflow.id(), recovery, addTopicFailures(failures, dataflow, fencing))
                         .thenApply(queryChanges -> new Preparation(
                                 recovery,
                                 null,
-                                queryChanges.andThen(
-                                        changes -> addStalledWriters(changes, dataflow, fencing)))))
+                                queryChanges.andThen(changes -> addStalledWriters(changes, dataflow, fencing)))))
                 .exceptionallyCompose(failure -> stopIfUnreadable(dataflow.id(), next, Scope.unwrapFailure(failure))));
     }
 
@@ -71,7 +66,9 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     private List<CatalogChange> addStalledWriters(
             List<CatalogChange> changes, DataflowEntry dataflow, FencingResult fencing) {
         return changes.stream()
-                .map(change -> change instanceof QueryFailure failure && fencing.unavailableTopics().contains(failure.topic()) && !fencing.unverifiedTopics().contains(failure.topic())
+                .map(change -> change instanceof QueryFailure failure
+                                && fencing.unavailableTopics().contains(failure.topic())
+                                && !fencing.unverifiedTopics().contains(failure.topic())
                         ? failure.withStalledWriters(new GenerationWriters(log, namespace).listWriterIds(dataflow))
                         : change)
                 .toList();
@@ -92,11 +89,16 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
             List<NodeMessage.GenerationFailure> failures, DataflowEntry dataflow, FencingResult fencing) {
         Map<String, String> reasonsByTopic = new TreeMap<>();
         for (String topic : fencing.unavailableTopics()) {
-            reasonsByTopic.put(topic, "its topic %s had fewer running replicas than its min.insync.replicas (it resumes by itself when they return)".formatted(topic));
+            reasonsByTopic.put(
+                    topic,
+                    "its topic %s had fewer running replicas than its min.insync.replicas (it resumes by itself when they return)"
+                            .formatted(topic));
         }
         for (String topic : fencing.unverifiedTopics()) {
-            String reason = ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs; "
-                    + "rows of that commit can be missing or repeat").formatted(topic);
+            String reason =
+                    ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs; "
+                                    + "rows of that commit can be missing or repeat")
+                            .formatted(topic);
             LOGGER.error("Dataflow {}: {}", dataflow.id(), reason);
             reasonsByTopic.put(topic, reason);
         }
@@ -110,7 +112,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
                                         reason.getValue(),
                                         /* permanent= */ false,
                                         List.of(),
-reason.getKey(),
+                                        reason.getKey(),
                                         List.of(),
                                         /* memoryExhausted= */ false)))
                 .toList();

@@ -119,9 +119,27 @@ public sealed interface NodeMessage {
             List<String> unreachableAddresses,
             @Nullable String topic,
             List<Integer> queryIds,
-            boolean memoryExhausted, Map<String, String> messagesByTopic) {
-        public GenerationFailure(int dataflowId, int generation, String message, boolean permanent, List<String> unreachableAddresses, @Nullable String topic, List<Integer> queryIds, boolean memoryExhausted) {
-            this(dataflowId, generation, message, permanent, unreachableAddresses, topic, queryIds, memoryExhausted, Map.of());
+            boolean memoryExhausted,
+            Map<String, String> messagesByTopic) {
+        public GenerationFailure(
+                int dataflowId,
+                int generation,
+                String message,
+                boolean permanent,
+                List<String> unreachableAddresses,
+                @Nullable String topic,
+                List<Integer> queryIds,
+                boolean memoryExhausted) {
+            this(
+                    dataflowId,
+                    generation,
+                    message,
+                    permanent,
+                    unreachableAddresses,
+                    topic,
+                    queryIds,
+                    memoryExhausted,
+                    Map.of());
         }
 
         public GenerationFailure(
@@ -151,7 +169,8 @@ public sealed interface NodeMessage {
                     addresses,
                     later.topic,
                     later.queryIds,
-                    later.memoryExhausted, later.messagesByTopic);
+                    later.memoryExhausted,
+                    later.messagesByTopic);
         }
     }
 }

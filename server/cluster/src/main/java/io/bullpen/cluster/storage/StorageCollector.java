@@ -1,7 +1,5 @@
 package io.bullpen.cluster.storage;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
@@ -18,6 +16,8 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +86,9 @@ public final class StorageCollector {
         knownIds.addAll(usedIds);
         inheritedGenerations.entrySet().removeIf(inherited -> {
             DataflowEntry dataflow = catalog.dataflows().get(inherited.getKey());
-            return dataflow == null || getLastActiveNumber(dataflow) != inherited.getValue() || status.get().isRunning(dataflow);
+            return dataflow == null
+                    || getLastActiveNumber(dataflow) != inherited.getValue()
+                    || status.get().isRunning(dataflow);
         });
         if (!inheritedGenerations.isEmpty()) {
             return CompletableFuture.allOf();

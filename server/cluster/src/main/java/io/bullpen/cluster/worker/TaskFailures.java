@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import java.util.Map;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.graph.OperatorException;
@@ -10,6 +9,7 @@ import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ final class TaskFailures {
                 failure instanceof LogException logFailure ? logFailure.getTopic() : null,
                 listCausingQueries(failure, lastStatus),
                 failure instanceof MemoryExhaustedException || failure instanceof OutOfMemoryError,
- failure instanceof LogException refusal ? refusal.collectMessagesByTopic() : Map.of());
+                failure instanceof LogException refusal ? refusal.collectMessagesByTopic() : Map.of());
     }
 
     private static List<Integer> listCausingQueries(Throwable failure, @Nullable TaskStatus lastStatus) {

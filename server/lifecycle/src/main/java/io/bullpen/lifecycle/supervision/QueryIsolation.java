@@ -79,7 +79,8 @@ record QueryIsolation(LogService log, Namespace namespace) {
                 topics.forEach(topic -> reasonsByTopic.put(topic, failure.message()));
             }
             // While a shared topic refuses writes too, failing more queries would let no other query run.
-            if (collectTopics(entries, _ -> true).containsAll(failure.messagesByTopic().keySet())) {
+            if (collectTopics(entries, _ -> true)
+                    .containsAll(failure.messagesByTopic().keySet())) {
                 failure.messagesByTopic().forEach(reasonsByTopic::putIfAbsent);
             }
         }

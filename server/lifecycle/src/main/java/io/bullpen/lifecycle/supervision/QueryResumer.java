@@ -1,15 +1,15 @@
 package io.bullpen.lifecycle.supervision;
 
-import io.bullpen.environment.log.TopicDescription;
-import io.bullpen.environment.log.LogService;
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
@@ -94,7 +94,9 @@ final class QueryResumer {
         return log.describeTopic(entry.topic())
                 .thenComposeAsync(
                         topic -> topic.filter(TopicDescription::inSync).isPresent()
-                                        && entry.equals(control.getCatalog().queries().get(entry.query().id()))
+                                        && entry.equals(control.getCatalog()
+                                                .queries()
+                                                .get(entry.query().id()))
                                 ? resumeQuery(entry.query().name(), "the replicas of its topic are in sync")
                                 : unchanged,
                         term);

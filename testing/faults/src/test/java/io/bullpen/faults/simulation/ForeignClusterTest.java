@@ -146,7 +146,8 @@ class ForeignClusterTest extends ClusterFixture {
         cluster.getProcess("coordinator").kill();
         cluster.startWorker("duplicate", "worker", 1);
         cluster.startCoordinator("successor");
-        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 20_000)).isTrue();
+        assertThat(simulator.runUntil(() -> cluster.findLeader().isPresent(), 20_000))
+                .isTrue();
         cluster.getProcess("worker").pause(700);
         simulator.runFor(1700);
 

@@ -1,24 +1,24 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.catalog.PositionLog;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.sql.ValueText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,15 +85,18 @@ class QueryFailureTest extends ClusterFixture {
     @Test
     void failsTheQueriesOfSeveralRefusingTopicsInOneRestart() {
         execute("ALTER TABLE events SET ('parallelism' = '1')");
-        List<String> names = IntStream.range(0, 7).mapToObj(index -> "sums" + index).toList();
+        List<String> names =
+                IntStream.range(0, 7).mapToObj(index -> "sums" + index).toList();
         names.forEach(this::createSums);
         runFeed(20_000);
-        int generation = getProgress("totals").progress().dataflow().generation().number();
+        int generation =
+                getProgress("totals").progress().dataflow().generation().number();
 
         names.forEach(name -> log.setWritable("bullpen.results." + name, false));
 
         names.forEach(name -> assertFailsAlone(name, name + " denies writes"));
-        assertThat(getProgress("totals").progress().dataflow().generation().number()).isEqualTo(generation + 1);
+        assertThat(getProgress("totals").progress().dataflow().generation().number())
+                .isEqualTo(generation + 1);
     }
 
     @Test
@@ -122,14 +125,22 @@ class QueryFailureTest extends ClusterFixture {
         List<String> writerIds = new ArrayList<>();
         RecordCursor records = log.readCommitted(positions, startOffset).records();
         while (records.advance()) {
-            PositionLog.parseWriterId(Namespace.DEFAULT, dataflow.id(), records.getKey(), records.getValue()).ifPresent(writerIds::add);
+            PositionLog.parseWriterId(Namespace.DEFAULT, dataflow.id(), records.getKey(), records.getValue())
+                    .ifPresent(writerIds::add);
         }
         assertThat(writerIds).contains(Namespace.DEFAULT.getOutputWriterId(dataflow.id(), generation, 0));
 
         cluster.startCoordinator("successor");
 
-        assertThat(simulator.runUntil(() -> log.listOffsets(positions.topic()).getFirst().start() > startOffset, 60_000)).isTrue();
-        assertThat(getCatalog().dataflows().get(dataflow.id()).proposeGeneration().recovery().generationNumber())
+        assertThat(simulator.runUntil(
+                        () -> log.listOffsets(positions.topic()).getFirst().start() > startOffset, 60_000))
+                .isTrue();
+        assertThat(getCatalog()
+                        .dataflows()
+                        .get(dataflow.id())
+                        .proposeGeneration()
+                        .recovery()
+                        .generationNumber())
                 .as("last active generation at the truncation")
                 .isGreaterThan(generation);
     }
