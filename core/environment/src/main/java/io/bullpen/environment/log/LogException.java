@@ -1,7 +1,7 @@
 package io.bullpen.environment.log;
 
 import io.bullpen.environment.Scope;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +50,8 @@ public final class LogException extends RuntimeException {
     }
 
     /** Returns the first message for each topic that this failure or a suppressed one names. */
-    public SortedMap<String, String> collectMessagesByTopic() {
-        SortedMap<String, String> messages = new TreeMap<>();
+    public Map<String, String> collectMessagesByTopic() {
+        Map<String, String> messages = new TreeMap<>();
         if (topic != null) {
             messages.put(topic, String.valueOf(getMessage()));
         }

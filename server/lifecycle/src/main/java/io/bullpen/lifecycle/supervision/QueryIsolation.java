@@ -11,8 +11,8 @@ import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogService;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,7 @@ record QueryIsolation(LogService log, Namespace namespace) {
         List<QueryEntry> entries = catalog.listQueries(dataflowId);
         boolean checksTopics = failures.stream().anyMatch(failure -> failure.topic() != null);
         return listDeletedTopics(checksTopics ? entries : List.of()).thenCompose(deletedTopics -> {
-            SortedMap<String, String> reasonsByTopic = findReasons(entries, failures);
+            Map<String, String> reasonsByTopic = findReasons(entries, failures);
             deletedTopics.forEach(topic -> reasonsByTopic.put(topic, "its topic %s was deleted".formatted(topic)));
             Set<String> exhaustedTopics = findReasons(
                             entries,
@@ -66,10 +66,10 @@ record QueryIsolation(LogService log, Namespace namespace) {
      * An operator that all of several queries share is a part of the dataflow, which then keeps being restarted, unless its
      * state does not fit: each restart would exhaust the workers' memory again.
      */
-    private static SortedMap<String, String> findReasons(
+    private static Map<String, String> findReasons(
             List<QueryEntry> entries, List<NodeMessage.GenerationFailure> failures) {
         Set<String> runningTopics = collectTopics(entries, entry -> !entry.hasRecordedEnd());
-        SortedMap<String, String> reasonsByTopic = new TreeMap<>();
+        Map<String, String> reasonsByTopic = new TreeMap<>();
         for (NodeMessage.GenerationFailure failure : failures) {
             Set<String> topics = collectTopics(
                     entries,
