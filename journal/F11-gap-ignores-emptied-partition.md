@@ -10,3 +10,4 @@ It now bounds each damaged partition on its own.
 The gap now ends in the future (K14), so the script would compare an empty interval. A copy that waits for the gap's end passes: 599 rows, all equal.
 
 That copy no longer isolates the bug, because its 10 s of lost records lie within the default `'max-future-skew'`. The test loses 100 s, and fails when the old rule is put back.
+A copy with `LogAppendTime` and a skew of 1 s passes too: 1,061 rows, all equal.

@@ -28,3 +28,5 @@ Two limits cannot be removed:
 
 The same holds for the side output. A late record is committed when it is read, so only one that expired unread is missing, and no node has ever had its bytes.
 Its retained successors are covered by `RESUME AFTER GAP` and [K47b](K47b-failed-pass-loses-late-records.md).
+
+On real processes, with 30 s of retention, the coordinator and then two successive holders were killed within 95 s. All 10,931 rows were equal.

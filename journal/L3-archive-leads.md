@@ -14,3 +14,6 @@
 The lead about `TopicNegotiator` is [L3t](L3t-too-few-replicas-while-brokers-register.md).
 
 The load script with a broker outage, which had failed the query, passed its one run after the fix: 9,086 rows, all equal.
+
+A leader had once logged repeatedly, after broker crashes, that an archive topic refused a batch. That did not repeat with one, two and three of three brokers killed during copies: the archive continued
+within 3 s of each return, and all 11,222 rows were equal after the source was deleted. A failed commit closes the writer, and the next pass fences it and reads the stored summary, so a refusal only delays copies. The first log is lost, so its error is unknown.

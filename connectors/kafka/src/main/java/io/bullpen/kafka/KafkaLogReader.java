@@ -20,6 +20,7 @@ import io.bullpen.kafka.client.MissingPartitionException;
 import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.client.PartitionLeader;
 import io.bullpen.kafka.client.ReceiveArena;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -52,6 +53,9 @@ final class KafkaLogReader implements LogReader {
     private final FetchClient client;
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final Map<PartitionId, ReadPosition> positions = new HashMap<>();
+    /** The client's count of connections when the fingerprint of each partition was last confirmed. */
+    private final Map<PartitionId, Long> confirmedConnectionCounts = new HashMap<>();
+
     private final FetchLimits limits = new FetchLimits();
     private final ReadReplicas replicas;
 
@@ -109,14 +113,62 @@ final class KafkaLogReader implements LogReader {
     private List<FetchedRecords> fetchOnce(List<PartitionFetch> fetches, int maxWaitMillis) {
         try {
             loadLeaders(fetches);
-            Map<PartitionId, PartitionData> responses = sendRequests(fetches, maxWaitMillis);
+            long connectionCount = session.getClient().getConnectionCount();
+            confirmFingerprints(fetches);
+            Map<PartitionId, PartitionData> responses = sendToReplicas(fetches, maxWaitMillis);
+            // A request replaces a connection that was lost while idle without any failure.
             Map<PartitionId, PartitionData> answers =
-                    tryFollowReferrals(fetches, responses) ? sendRequests(fetches, maxWaitMillis) : responses;
+                    session.getClient().getConnectionCount() > connectionCount && confirmFingerprints(fetches)
+                            ? sendToReplicas(fetches, 0)
+                            : responses;
             return fetches.stream().map(fetch -> readPartition(fetch, answers)).toList();
         } catch (RetriableException e) {
             replicas.onFailure();
             throw e;
         }
+    }
+
+    /**
+     * Compares the batch before each of {@code fetches} with the one that was read, because a broker that is restored from a backup
+     * reuses its leader epochs. Returns true if it has sent a request, which invalidates earlier responses.
+     */
+    private boolean confirmFingerprints(List<PartitionFetch> fetches) {
+        long connectionCount = session.getClient().getConnectionCount();
+        List<PartitionFetch> pending = new ArrayList<>(fetches);
+        // A probe names a position of another reader, so it is always compared.
+        pending.removeIf(fetch -> fetch.lastFingerprint() == ReadPosition.UNKNOWN_FINGERPRINT
+                || (fetch.requiresAllRecords()
+                        && confirmedConnectionCounts.getOrDefault(findPartitionId(fetch), -1L) == connectionCount));
+        boolean sendsRequests = !pending.isEmpty();
+        // A response has only one batch that exceeds its requested size.
+        for (boolean advanced = true; advanced && !pending.isEmpty(); ) {
+            Map<PartitionId, PartitionData> responses = sendToReplicas(
+                    pending.stream().map(PartitionFetch::createLastBatchFetch).toList(), 0);
+            List<PartitionFetch> confirmed = pending.stream()
+                    .filter(fetch -> tryConfirmFingerprint(fetch, responses))
+                    .toList();
+            confirmed.forEach(fetch -> confirmedConnectionCounts.put(findPartitionId(fetch), connectionCount));
+            advanced = pending.removeAll(confirmed);
+        }
+        return sendsRequests;
+    }
+
+    /** Returns false if the batch was omitted. If it is out of range, {@code fetch} itself tells retention from a truncation. */
+    private boolean tryConfirmFingerprint(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
+        PartitionData response = getResponse(fetch, responses);
+        if (response.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+            return true;
+        }
+        PartitionFetch request = fetch.createLastBatchFetch();
+        checkResponse(request, response);
+        CommittedBatches committed = CommittedBatches.parseResponse(response, request.offset());
+        fetch.checkLastBatch(toRecords(request, response, committed));
+        return committed.nextOffset() > request.offset();
+    }
+
+    private Map<PartitionId, PartitionData> sendToReplicas(List<PartitionFetch> fetches, int maxWaitMillis) {
+        Map<PartitionId, PartitionData> responses = sendRequests(fetches, maxWaitMillis);
+        return tryFollowReferrals(fetches, responses) ? sendRequests(fetches, maxWaitMillis) : responses;
     }
 
     private Map<PartitionId, PartitionData> sendRequests(List<PartitionFetch> fetches, int maxWaitMillis) {
@@ -213,25 +265,34 @@ final class KafkaLogReader implements LogReader {
 
     private FetchedRecords readPartition(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
         PartitionId id = findPartitionId(fetch);
-        PartitionData response = Objects.requireNonNull(responses.get(id), "the fetch response omits a partition");
+        PartitionData response = getResponse(fetch, responses);
         checkResponse(fetch, response);
         CommittedBatches committed = CommittedBatches.parseResponse(response, fetch.offset());
-        FetchedRecords fetched = new FetchedRecords(
-                new BatchCursor(committed.batches(), fetch.offset(), decompressor),
-                committed.nextOffset(),
-                Math.max(response.highWatermark(), fetch.offset()),
-                committed.lastLeaderEpoch(),
-                committed.headers());
+        FetchedRecords fetched = toRecords(fetch, response, committed);
         fetch.checkComplete(fetched);
         if (committed.nextOffset() > fetch.offset()) {
             limits.onRecords(fetch, committed.batches().size());
             brokersWithRecords.add(findLeader(fetch).broker());
+            confirmedConnectionCounts.putIfAbsent(id, session.getClient().getConnectionCount());
             positions.put(id, new ReadPosition(committed.nextOffset(), committed.lastLeaderEpoch()));
         } else if ((fetch.includesUncommitted() ? response.highWatermark() : response.lastStableOffset())
                 > fetch.offset()) {
             limits.onOmission(fetch);
         }
         return fetched;
+    }
+
+    private PartitionData getResponse(PartitionFetch fetch, Map<PartitionId, PartitionData> responses) {
+        return Objects.requireNonNull(responses.get(findPartitionId(fetch)), "the fetch response omits a partition");
+    }
+
+    private FetchedRecords toRecords(PartitionFetch fetch, PartitionData response, CommittedBatches committed) {
+        return new FetchedRecords(
+                new BatchCursor(committed.batches(), fetch.offset(), decompressor),
+                committed.nextOffset(),
+                Math.max(response.highWatermark(), fetch.offset()),
+                committed.lastLeaderEpoch(),
+                committed.headers());
     }
 
     private void checkResponse(PartitionFetch fetch, PartitionData response) {

@@ -20,6 +20,7 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,6 +91,28 @@ class KafkaLogServiceTest {
         assertThat(cluster.readAndCompare(new LogPartition(topic, 0))).hasSize(4000);
         assertThat(log.describeTopic(topic).join().orElseThrow().logAppendTime())
                 .isEqualTo(timestampType.equals("LogAppendTime"));
+    }
+
+    @Test
+    void refusesAPositionWhoseBatchDiffersInTheSameLeaderEpoch() {
+        LogPartition original = cluster.createPartition("before-restore");
+        LogPartition restored = cluster.createPartition("after-restore");
+        try (var producer = cluster.openStockProducer(Map.of())) {
+            var _ = producer.send(new ProducerRecord<>(original.topic(), "first"));
+            var _ = producer.send(new ProducerRecord<>(restored.topic(), "a longer replacement"));
+        }
+        FetchedRecords fetched = fetchFrom(original, null, 0).join();
+        var position = new ReadPosition(1, fetched.lastLeaderEpoch(), fetched.findFingerprint(1));
+        PartitionFetch intact = PartitionFetch.createProbe(original, null, position);
+        PartitionFetch replaced = PartitionFetch.createProbe(restored, null, position);
+
+        try (var reader = log.openReader()) {
+            assertThat(reader.fetch(List.of(intact), 0).join()).hasSize(1);
+            assertThatThrownBy(() -> reader.fetch(List.of(intact, replaced), 0).join())
+                    .hasMessageContainingAll("truncation has replaced records below offset 1", restored.topic());
+            log.deleteRecords(original, 1).join();
+            assertThat(reader.fetch(List.of(intact), 0).join()).hasSize(1);
+        }
     }
 
     @Test

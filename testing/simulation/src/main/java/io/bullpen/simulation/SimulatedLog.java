@@ -214,7 +214,13 @@ public final class SimulatedLog {
 
     /** Removes the records from {@code offset} and starts a new leader epoch, as an unclean leader election does. */
     public void truncateRecords(LogPartition partition, long offset) {
-        getPartition(partition).truncateRecords(offset);
+        restoreBackup(partition, offset);
+        getPartition(partition).startEpoch();
+    }
+
+    /** Removes the records from {@code endOffset} and keeps the leader epoch, as a broker that returns with an old disk does. */
+    public void restoreBackup(LogPartition partition, long endOffset) {
+        getPartition(partition).truncateRecords(endOffset);
     }
 
     /** While {@code online} is false, {@code partition} has no leader, and every listing or fetch that includes it fails. */

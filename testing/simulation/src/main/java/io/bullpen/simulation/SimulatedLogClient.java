@@ -293,6 +293,10 @@ final class SimulatedLogClient implements LogService {
             }
             int maxRecords = 1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64);
             SimulatedPartition partition = log.getPartition(request.partition()).requireOnline();
+            if (request.lastFingerprint() != ReadPosition.UNKNOWN_FINGERPRINT
+                    && request.offset() > partition.getOffsets().start()) {
+                request.checkLastBatch(partition.readRecords(request.offset() - 1, 1, /* includesUncommitted= */ true));
+            }
             FetchedRecords fetched = partition.readRecords(
                     request.offset(),
                     Math.min(maxRecords, partition.countEpochOffsets(request.offset())),

@@ -7,6 +7,7 @@ import io.bullpen.data.RecordValues;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.StoredBatch;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One partition with Kafka's visibility rules: readers stop at the first record of a transaction without a marker. */
@@ -47,7 +49,15 @@ final class SimulatedPartition {
     static SimulatedPartition withOffsets(OffsetRange offsets) {
         SimulatedPartition partition = new SimulatedPartition();
         while (partition.entries.size() < offsets.end()) {
-            partition.appendBatch(null, StoredBatch.Kind.NON_TRANSACTIONAL, NO_PRODUCER_ID);
+            long offset = partition.entries.size();
+            partition.entries.add(null);
+            partition.batches.add(new StoredBatch(
+                    new OffsetRange(offset, offset + 1),
+                    1,
+                    BATCH_HEADER_BYTES,
+                    StoredBatch.Kind.NON_TRANSACTIONAL,
+                    NO_PRODUCER_ID,
+                    ReadPosition.UNKNOWN_FINGERPRINT));
         }
         partition.deleteRecords(offsets.start());
         return partition;
@@ -125,7 +135,6 @@ final class SimulatedPartition {
         // Responses that are in flight keep the old list.
         entries = new ArrayList<>(entries.subList(0, (int) offset));
         batches.subList((int) offset, batches.size()).clear();
-        startEpoch();
     }
 
     void startEpoch() {
@@ -185,12 +194,18 @@ final class SimulatedPartition {
 
     private void appendBatch(@Nullable Entry entry, StoredBatch.Kind kind, long producerId) {
         ByteSlice value = entry == null ? null : entry.value();
+        int byteCount = BATCH_HEADER_BYTES + (value == null ? 0 : value.length());
+        CRC32C checksum = new CRC32C();
+        if (value != null) {
+            checksum.update(value.array(), value.offset(), value.length());
+        }
         batches.add(new StoredBatch(
                 new OffsetRange(entries.size(), entries.size() + 1L),
                 1,
-                BATCH_HEADER_BYTES + (value == null ? 0 : value.length()),
+                byteCount,
                 kind,
-                producerId));
+                producerId,
+                StoredBatch.computeFingerprint(byteCount, (int) checksum.getValue())));
         entries.add(entry);
     }
 

@@ -58,7 +58,8 @@ public record CommittedBatches(
                     header.countOrNull(),
                     header.sizeInBytes(),
                     kind,
-                    header.producerId()));
+                    header.producerId(),
+                    StoredBatch.computeFingerprint(header.sizeInBytes(), (int) header.checksum())));
             nextOffset = header.nextOffset();
             lastLeaderEpoch = header.partitionLeaderEpoch();
         }

@@ -3,10 +3,12 @@ package io.bullpen.kafka.client;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -43,11 +45,13 @@ public final class BrokerClient implements AutoCloseable {
     private final Metrics metrics = new Metrics();
     private final ApiVersions apiVersions = new ApiVersions();
     private final Map<String, Node> connectionsByAddress = new HashMap<>();
+    private final Set<Node> establishedConnections = new HashSet<>();
     private final ThrottleTracker throttle = new ThrottleTracker();
     private final BrokerHealth health;
     private final NetworkClient network;
     private final int firstTimeoutMillis;
     private int timeoutDoublingCount;
+    private long connectionCount;
     private volatile boolean cancelled;
 
     public BrokerClient(AdminClientConfig configuration, BrokerHealth health, MemoryPool responseMemory) {
@@ -139,6 +143,11 @@ public final class BrokerClient implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .map(versions -> versions.apiVersion(request))
                 .allMatch(range -> range != null && range.maxVersion() >= version);
+    }
+
+    /** Returns the number of connections that it has established, including those that replaced a lost one. */
+    public long getConnectionCount() {
+        return connectionCount;
     }
 
     public ThrottleTracker getThrottle() {
@@ -237,7 +246,11 @@ public final class BrokerClient implements AutoCloseable {
     /** Sends what the connection accepts, and returns the time in milliseconds until a quota allows more. */
     private long sendCalls(Node connection, Deque<BrokerCall> calls, long now) {
         while (!calls.isEmpty()) {
+            if (network.connectionFailed(connection)) {
+                establishedConnections.remove(connection);
+            }
             if (network.ready(connection, now)) {
+                connectionCount += establishedConnections.add(connection) ? 1 : 0;
                 BrokerCall call = calls.remove();
                 network.send(
                         network.newClientRequest(

@@ -18,6 +18,17 @@ public record FetchedRecords(
         return new FetchedRecords(records, offset, endOffset, lastLeaderEpoch, batches);
     }
 
+    /** Returns the {@link ReadPosition#fingerprint} at {@code offset}, which is unknown if its batch is absent or compacted. */
+    public long findFingerprint(long offset) {
+        for (StoredBatch batch : batches.reversed()) {
+            OffsetRange offsets = batch.offsets();
+            if (offsets.contains(offset - 1) && offsets.start() + batch.recordCount() == offsets.end()) {
+                return batch.fingerprint();
+            }
+        }
+        return ReadPosition.UNKNOWN_FINGERPRINT;
+    }
+
     public long countStoredBytes() {
         return batches.stream().mapToLong(StoredBatch::byteCount).sum();
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastLeaderEpoch the expected {@link ReadPosition#leaderEpoch} at {@code offset}
  * @param requiresAllRecords true to fail with {@code DATA_MISSING} if compaction has removed one of the requested records
  * @param includesUncommitted true to read up to the high watermark, with the records of open and aborted transactions
+ * @param lastFingerprint the expected {@link ReadPosition#fingerprint} at {@code offset}
  */
 public record PartitionFetch(
         LogPartition partition,
@@ -18,7 +19,8 @@ public record PartitionFetch(
         int maxBytes,
         int lastLeaderEpoch,
         boolean requiresAllRecords,
-        boolean includesUncommitted) {
+        boolean includesUncommitted,
+        long lastFingerprint) {
     private static final String COMPACTION_MESSAGE = "compaction has removed records at or after ";
 
     /** Creates a request whose records a replay must find again. */
@@ -31,7 +33,8 @@ public record PartitionFetch(
                 maxBytes,
                 lastLeaderEpoch,
                 /* requiresAllRecords= */ true,
-                /* includesUncommitted= */ false);
+                /* includesUncommitted= */ false,
+                ReadPosition.UNKNOWN_FINGERPRINT);
     }
 
     /** Creates a request that does not depend on the records below {@code offset}. */
@@ -43,7 +46,8 @@ public record PartitionFetch(
                 maxBytes,
                 ReadPosition.UNKNOWN_EPOCH,
                 /* requiresAllRecords= */ false,
-                /* includesUncommitted= */ false);
+                /* includesUncommitted= */ false,
+                ReadPosition.UNKNOWN_FINGERPRINT);
     }
 
     /** Returns a request that fails only if {@code position} is outside the partition or follows truncated records. */
@@ -55,7 +59,8 @@ public record PartitionFetch(
                 1,
                 position.leaderEpoch(),
                 /* requiresAllRecords= */ false,
-                /* includesUncommitted= */ false);
+                /* includesUncommitted= */ false,
+                position.fingerprint());
     }
 
     /** Returns true if {@code error} includes the failure of {@link #checkComplete} for {@code topic}. */
@@ -73,7 +78,38 @@ public record PartitionFetch(
                 maxBytes,
                 lastLeaderEpoch,
                 requiresAllRecords,
-                /* includesUncommitted= */ true);
+                /* includesUncommitted= */ true,
+                lastFingerprint);
+    }
+
+    public PartitionFetch withLastFingerprint(long fingerprint) {
+        return new PartitionFetch(
+                partition,
+                topicId,
+                offset,
+                maxBytes,
+                lastLeaderEpoch,
+                requiresAllRecords,
+                includesUncommitted,
+                fingerprint);
+    }
+
+    /** Returns the request for the batch of {@code lastFingerprint}, which must be known. */
+    public PartitionFetch createLastBatchFetch() {
+        return new PartitionFetch(partition, topicId, offset - 1, StoredBatch.extractByteCount(lastFingerprint))
+                .withUncommitted();
+    }
+
+    /** Throws if {@code lastBatch}, which answers {@link #createLastBatchFetch}, differs from the batch that was read. */
+    public void checkLastBatch(FetchedRecords lastBatch) {
+        long actual = lastBatch.findFingerprint(offset);
+        if (actual != ReadPosition.UNKNOWN_FINGERPRINT && actual != lastFingerprint) {
+            throw new LogException(
+                    LogException.Reason.DATA_MISSING,
+                    partition.topic(),
+                    "truncation has replaced records below " + describeOffset(),
+                    null);
+        }
     }
 
     /** Throws if {@code fetched} lacks a required record. The topic's current settings say nothing about its past. */

@@ -198,7 +198,8 @@ public final class RoutingLogService implements LogService {
                             request.maxBytes(),
                             request.lastLeaderEpoch(),
                             request.requiresAllRecords(),
-                            request.includesUncommitted()))
+                            request.includesUncommitted(),
+                            request.lastFingerprint()))
                     .toList();
         }
     }

@@ -28,6 +28,7 @@ final class SourcePartition {
 
     private long nextOffset;
     private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
+    private long lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
     private long endOffset;
     private boolean awaitingBound;
     private List<Integer> awaitedSchemaIds = List.of();
@@ -77,7 +78,7 @@ final class SourcePartition {
     }
 
     ReadPosition getReadPosition() {
-        return new ReadPosition(nextOffset, lastLeaderEpoch);
+        return new ReadPosition(nextOffset, lastLeaderEpoch, lastFingerprint);
     }
 
     void addCounts(RecordCounts fetchedCounts) {
@@ -117,6 +118,7 @@ final class SourcePartition {
         if (fetched.nextOffset() > nextOffset) {
             nextOffset = fetched.nextOffset();
             lastLeaderEpoch = fetched.lastLeaderEpoch();
+            lastFingerprint = fetched.findFingerprint(nextOffset);
         }
         endOffset = Math.max(nextOffset, fetched.endOffset());
         watermark.applyAdvances(nextOffset);

@@ -316,11 +316,12 @@ public final class SourceReader {
 
     private PartitionFetch createFetch(SourcePartition partition, ReadPosition position, int maxBytes) {
         return new PartitionFetch(
-                new LogPartition(stream.table().topic(), partition.getIndex()),
-                stream.topicId(),
-                position.offset(),
-                maxBytes,
-                position.leaderEpoch());
+                        new LogPartition(stream.table().topic(), partition.getIndex()),
+                        stream.topicId(),
+                        position.offset(),
+                        maxBytes,
+                        position.leaderEpoch())
+                .withLastFingerprint(position.fingerprint());
     }
 
     private void resumeFetching() {

@@ -66,7 +66,8 @@ final class TopicReader implements AutoCloseable {
                         FETCH_BYTES / offsets.length,
                         ReadPosition.UNKNOWN_EPOCH,
                         requiresAllRecords,
-                        /* includesUncommitted= */ false))
+                        /* includesUncommitted= */ false,
+                        ReadPosition.UNKNOWN_FINGERPRINT))
                 .toList();
         List<FetchedRecords> results = Topic.awaitResponse(reader.fetch(requests, FETCH_WAIT_MILLIS));
         for (int index = 0; index < requests.size(); index++) {

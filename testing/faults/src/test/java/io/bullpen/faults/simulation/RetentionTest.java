@@ -434,6 +434,36 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
+    @Test
+    void failsIfARestoredBrokerHasReplacedRecordsThatWereRead() {
+        restoreAndRefillSource();
+        restartNodes();
+        runFeed(15_000);
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+
+        execute("ALTER TABLE events RESUME AFTER GAP");
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
+        assertOutputIsCurrent("totals");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N87", message = "but was: \"running\"")
+    void failsIfTheReplacedRecordsOfARestoredBrokerHaveExpired() {
+        restoreAndRefillSource();
+        cluster.restartNode("coordinator");
+        expireSourceAfter(30_000);
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+    }
+
+    private void restoreAndRefillSource() {
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        log.restoreBackup(new LogPartition("events", 0), 10);
+        runFeed(10_000);
+    }
+
     private ArchiveTopic createArchive() {
         log.ensureTopic("copies", ArchiveTopic.PARTITION_COUNT);
         return new ArchiveTopic("copies");
