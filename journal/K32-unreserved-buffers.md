@@ -12,6 +12,8 @@ Reference rows (N115), compressed batches (N116), cursors (N117) and endless res
 - Before these changes, a dump of mix 3 on 1 GiB had 669 MB live, with no owner above 41 MB, so no single change repairs it. That run restarted its dataflow once and was ended unfinished. It was not repeated.
 - 289 queries on 60,000 keys give each worker of 160 MiB 8.7 million keys. Their indexes and page descriptions alone would need about 105 MB, so queries are suspended, and the
   collector runs almost constantly. Only an index on disk would change that, which was not tried.
+- One worker of 160 MiB with those queries and 100,000 keys kept running, but its dataflow restarted 19 times in 7 minutes. By then 194 queries had failed, and the others had not caught up.
 - After these changes, the survivor in `keepsFourTimesTheHeapsInStateThroughAKill` exhausted its heap once, and continued after one restart of the dataflow.
+  In a later run on busy cores, both large queries failed with an exhausted heap after they had committed the whole day. What filled it was not examined.
 
 Reserving the indexes was rejected: steps shrink only by what a full collection finds unreserved, and that survivor depends on it.

@@ -83,7 +83,7 @@ class HotKeyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K47e", message = "busiest task over the mean")
+    @ExpectedFailure(bug = "K47h", message = "busiest task over the mean")
     void balancesTheHotKeyOfABoundedRangeFrame() {
         simulator.awaitResult(cluster.executeStatement("""
                 CREATE QUERY recent AS SELECT name,

@@ -1,4 +1,4 @@
-# K47e: A hot key stays on one task under some operators
+# K47h: A hot key stays on one task under some operators
 
 - State: open
 - Test: expected failure `HotKeyTest.balancesTheHotKeyOfABoundedRangeFrame`
