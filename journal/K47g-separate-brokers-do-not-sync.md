@@ -1,4 +1,4 @@
-# K47e: Bundled brokers on separate machines do not sync
+# K47g: Bundled brokers on separate machines do not sync
 
 - State: fixed
 - Test: `BrokerCommandTest.syncsEachWriteByDefault`
