@@ -8,6 +8,7 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.generator.options.Destination;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +98,29 @@ public final class RecordedFeed implements LogAppender {
                     .join();
         }
         partitionCount.addAndGet(addedCount);
+    }
+
+    /** Deletes the records that the topic has at the call, once {@code delay} has passed. */
+    public void deleteCurrentRecordsAfter(Duration delay) throws InterruptedException {
+        Map<TopicPartition, OffsetSpec> requests = new HashMap<>();
+        for (int partition = 0; partition < partitionCount.get(); partition++) {
+            requests.put(new TopicPartition(destination.topic(), partition), OffsetSpec.latest());
+        }
+        try (Admin admin = clients.createAdmin()) {
+            Map<TopicPartition, RecordsToDelete> deletions = new HashMap<>();
+            admin.listOffsets(requests)
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .forEach((partition, end) -> deletions.put(partition, RecordsToDelete.beforeOffset(end.offset())));
+            Thread.sleep(delay);
+            admin.deleteRecords(deletions)
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        }
     }
 
     /** Completes at once, because the producer's buffer bounds memory. */

@@ -23,7 +23,12 @@ record FaultInjector(
     /** The workers' links carry this share of what the feed needs. */
     private static final double SATURATED_SHARE = 0.5;
 
+    private static final double LOW_QUOTA_SHARE = 0.46;
+
     private static final Duration SATURATION_DURATION = Duration.ofMinutes(2);
+
+    /** Three times the stall after which the leader archives waiting records. */
+    private static final Duration ARCHIVING_DURATION = Duration.ofSeconds(15);
 
     @FunctionalInterface
     private interface NodeFault {
@@ -97,7 +102,13 @@ record FaultInjector(
                 secondFeed.suspendPartitions(_ -> true);
                 yield secondFeed::resumePartitions;
             }
-            case FETCH_QUOTA -> new QuotaInjector(cluster, log).limitFetches();
+            case DELETE_WAITING_RECORDS_THEN_KILL_WORKERS -> deleteWaitingRecords(workers);
+            case FETCH_QUOTA -> new QuotaInjector(cluster, log).limitFetches(QuotaInjector.QUOTA_SHARE);
+            case LOW_FETCH_QUOTA -> {
+                Repair repair = new QuotaInjector(cluster, log).limitFetches(LOW_QUOTA_SHARE);
+                Thread.sleep(SATURATION_DURATION);
+                yield repair;
+            }
             case PRODUCE_QUOTA -> new QuotaInjector(cluster, log).limitWrites();
             case REQUEST_QUOTA -> new QuotaInjector(cluster, log).limitRequests();
             case FILL_BROKER_DISK -> fillDisk(cluster.getBrokerWithOwnDisk());
@@ -126,6 +137,15 @@ record FaultInjector(
             case ONE_WAY_WORKER_TO_COORDINATORS ->
                 injectIntoAll(cluster.listCoordinators(), target -> dropPackets(worker, target));
         };
+    }
+
+    /** Stalls the readers of the second stream, and leaves the archive as the only copy of the records that wait. */
+    private Repair deleteWaitingRecords(List<TestNode> workers) throws IOException, InterruptedException {
+        secondFeed.suspendPartitions(partition -> partition == 0);
+        Thread.sleep(random.nextInt(2000, 5000));
+        secondFeed.deleteCurrentRecordsAfter(ARCHIVING_DURATION);
+        injectIntoAll(workers, TestNode::kill).run();
+        return secondFeed::resumePartitions;
     }
 
     /** The delay covers failure detection, fencing, restoring and the beginning of the replay. */

@@ -32,7 +32,9 @@ enum FaultKind {
     ADD_PARTITIONS,
     IDLE_PARTITION,
     PAUSE_SECOND_STREAM,
+    DELETE_WAITING_RECORDS_THEN_KILL_WORKERS,
     FETCH_QUOTA,
+    LOW_FETCH_QUOTA,
     PRODUCE_QUOTA,
     REQUEST_QUOTA,
     FILL_BROKER_DISK,
@@ -55,7 +57,12 @@ enum FaultKind {
 
     /** Returns true if output must reach the time of the check before the fault is repaired. */
     boolean allowsOutput() {
-        return this != KILL_CLUSTER && this != SATURATE_NETWORK;
+        return this != KILL_CLUSTER && !isOverload();
+    }
+
+    /** Returns true if the cluster must keep committing without a restart, although it falls far behind. */
+    boolean isOverload() {
+        return this == SATURATE_NETWORK || this == LOW_FETCH_QUOTA;
     }
 
     /** Returns true if output must be current again before the fault is repaired. */

@@ -94,7 +94,7 @@ final class FaultSchedule {
                 repairMillis,
                 System.currentTimeMillis(),
                 generationCount,
-                kind == FaultKind.SATURATE_NETWORK));
+                kind.isOverload()));
     }
 
     private ClusterObserver.Assignment awaitRecovery() throws IOException, InterruptedException {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Sets quotas on the nodes' client ID, which the test's own clients do not use. */
 record QuotaInjector(TestCluster cluster, Consumer<String> log) {
     /** The byte quotas of all brokers together, as a share of the measured rate. */
-    private static final double QUOTA_SHARE = 0.8;
+    static final double QUOTA_SHARE = 0.8;
 
     private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(5);
 
@@ -28,10 +28,10 @@ record QuotaInjector(TestCluster cluster, Consumer<String> log) {
 
     private static final Predicate<String> IS_OWN_TOPIC = topic -> topic.startsWith(Namespace.DEFAULT.prefix() + ".");
 
-    Repair limitFetches() throws InterruptedException {
+    Repair limitFetches(double share) throws InterruptedException {
         return applyQuota(
                 "consumer_byte_rate",
-                measureByteRate(IS_OWN_TOPIC.or(Topic::isInternal).negate()) * QUOTA_SHARE);
+                measureByteRate(IS_OWN_TOPIC.or(Topic::isInternal).negate()) * share);
     }
 
     Repair limitWrites() throws InterruptedException {
