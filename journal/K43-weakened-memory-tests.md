@@ -24,3 +24,5 @@ The five long cases stay outside CI, as they were from their first commit. One o
 
 At 206f7d81, on a less busy machine, the three expected failures still failed as expected, and the other fixed cases passed. Twelve random seeds had not finished after 35 minutes, and were
 stopped during a `verify` that had run for 8 minutes. Mix 3 was not reached.
+
+With `VerifierMemoryTest`'s generated input raised to 1.68 million keys of 400 bytes, `verify` compared its two queries in 1 GiB, in 349 s on a loaded machine.

@@ -335,6 +335,14 @@ class CompleteAnswersTest extends SessionFixture {
     }
 
     @Test
+    void refusesAPreviewWhoseAggregateFiltersByTime() {
+        assertFails(
+                COUNTS.replace("LIMIT", "HAVING COUNT(*) FILTER (WHERE ts < '2027-01-07 00:00:10') > 0 LIMIT"),
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "no time range");
+    }
+
+    @Test
     void refusesToSortByAnAliasOfTwoExpressions() throws InterruptedException {
         execute("CREATE TABLE numbers (n INT PRIMARY KEY); INSERT INTO numbers VALUES (1), (2)");
 

@@ -199,6 +199,10 @@ public final class TimeConditions {
             Expression argument = call.argument();
             if (argument != null && argument.type().kind() == call.type().kind()) {
                 columns.add(new NamedExpression(call.name(), argument));
+            } else if (argument instanceof Call filtered && filtered.function() == ScalarFunction.CASE) {
+                // FILTER binds to a CASE, and its condition decides a result of any type.
+                columns.add(
+                        new NamedExpression(call.name(), filtered.arguments().getFirst()));
             }
         }
         return columns;
