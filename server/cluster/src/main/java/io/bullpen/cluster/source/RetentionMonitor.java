@@ -31,6 +31,7 @@ final class RetentionMonitor implements AutoCloseable {
 
     private static final int MAX_POLL_MILLIS = 10_000;
     private static final int POLLS_PER_MARGIN = 20;
+    private static final int MIN_POLLS_PER_MARGIN = 5;
     private static final int SAMPLES_PER_MARGIN = 4;
     private static final int MAX_LISTING_COUNT = 2000;
     private static final int SIZE_SAMPLE_BYTES = 16 << 10;
@@ -102,7 +103,12 @@ final class RetentionMonitor implements AutoCloseable {
     }
 
     private void deferNextPoll(long delayMillis) {
-        nextPollMillis = term.getElapsedMillis() + log.getPollDelayMillis(delayMillis);
+        nextPollMillis = term.getElapsedMillis() + computePollDelayMillis(delayMillis);
+    }
+
+    /** Lengthens {@code delayMillis} under a request quota, but only as far as leaves time to copy an expiring record. */
+    long computePollDelayMillis(long delayMillis) {
+        return Math.min(log.getPollDelayMillis(delayMillis), getMarginMillis() / MIN_POLLS_PER_MARGIN);
     }
 
     /** Returns how long before its removal by age a record counts as expiring. */

@@ -157,7 +157,7 @@ public final class SourceArchiver {
             archive.scope.whenDone(
                     runPass(),
                     hasBacklog -> archive.scope.schedule(
-                            log.getPollDelayMillis(hasBacklog ? backoff.computePauseMillis() : 0), () -> {
+                            computeDelayMillis(hasBacklog), () -> {
                                 busy = false;
                                 if (hasBacklog) {
                                     startPass();
@@ -171,6 +171,14 @@ public final class SourceArchiver {
                                 failure.getMessage());
                         busy = false;
                     });
+        }
+
+        private long computeDelayMillis(boolean hasBacklog) {
+            long pauseMillis = hasBacklog ? backoff.computePauseMillis() : 0;
+            return Optional.ofNullable(assignment.catalog().get().streams().get(input.table()))
+                    .map(stream -> monitors.get(new SourceTopic(stream)))
+                    .map(monitor -> monitor.computePollDelayMillis(pauseMillis))
+                    .orElse(pauseMillis);
         }
 
         /** Returns true if more records can be copied at once. */

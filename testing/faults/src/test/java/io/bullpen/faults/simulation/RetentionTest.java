@@ -354,6 +354,20 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
+    void keepsTheRecordsThatExpireUnderARequestQuota() {
+        log.enforceRetention("events", 30_000, -1);
+        runFeed(10_000);
+        cluster.getProcess("coordinator").setRequestQuotaExceeded(true);
+        cluster.getProcess("worker").kill();
+        runFeed(100_000);
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
     void sharesOneArchiveAcrossRepeatedOutagesOfTheCoordinator() {
         log.enforceRetention("events", 30_000, -1);
         for (int second = 0; second < 240; second++) {
