@@ -12,3 +12,5 @@ fetch at a recovery or a reconnection, and one number per partition in each comm
 
 Without that batch, the epoch remains the only evidence: if it has expired, if it was read from the archive, which keeps records and not batches, or if an earlier release stored the position.
 The same holds for the records that a failed task read after its last commit. Checksums in the archive were not built.
+
+The script passed its one run after the fix: the query failed, and named the offset.

@@ -156,13 +156,12 @@ public final class SourceArchiver {
             busy = true;
             archive.scope.whenDone(
                     runPass(),
-                    hasBacklog -> archive.scope.schedule(
-                            computeDelayMillis(hasBacklog), () -> {
-                                busy = false;
-                                if (hasBacklog) {
-                                    startPass();
-                                }
-                            }),
+                    hasBacklog -> archive.scope.schedule(computeDelayMillis(hasBacklog), () -> {
+                        busy = false;
+                        if (hasBacklog) {
+                            startPass();
+                        }
+                    }),
                     failure -> {
                         LOGGER.warn(
                                 "Cannot copy {} to {} yet: {}",

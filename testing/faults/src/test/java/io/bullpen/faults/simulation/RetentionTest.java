@@ -367,6 +367,23 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
+    /** Kafka answers no fetch while a request quota is exceeded. */
+    @Test
+    @ExpectedFailure(bug = "N94", message = "but was: \"failed\"")
+    void keepsTheRecordsThatExpireWhileARequestQuotaRefusesFetches() {
+        log.enforceRetention("events", 30_000, -1);
+        for (String node : cluster.listNodes()) {
+            cluster.getProcess(node).setRequestQuotaExceeded(true);
+            cluster.getProcess(node).delayRequests("events", 70_000);
+        }
+        runFeed(60_000);
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
     @Test
     void sharesOneArchiveAcrossRepeatedOutagesOfTheCoordinator() {
         log.enforceRetention("events", 30_000, -1);
