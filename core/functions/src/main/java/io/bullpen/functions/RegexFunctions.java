@@ -26,7 +26,24 @@ public final class RegexFunctions {
     /** The search for each match may scan the rest of the text. */
     private static final int MAX_REPLACEMENT_COUNT = 1_000;
 
-    private static final Pattern REPETITION = Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?\\}");
+    private static final String ESCAPE = "\\\\(?:x\\{\\w*\\}|x\\w\\w|[0-7]{1,3}|.)";
+    private static final String CLASS_MEMBER = "(?:" + ESCAPE + "|[^\\]\\\\])";
+    private static final String RANGE_END = "(?:-" + CLASS_MEMBER + ")?";
+    private static final String NAMED_CLASS = "\\[:\\^?[a-z]+:\\]|\\\\[dDsSwW]|\\\\[pP](?:\\{[^}]*\\}|.)";
+
+    /**
+     * Matches a counted repetition, or else a token in which braces and parentheses are literal. Group 2 is the count. Group 1
+     * matches if the operand can contain repetitions, which includes the one before an empty quotation.
+     */
+    private static final Pattern REPETITION = Pattern.compile(
+            String.join(
+                    "|",
+                    "(\\)|\\\\Q\\\\E)?\\{(?:\\d+,)?(\\d+),?\\}",
+                    "\\\\Q.*?(?:\\\\E|$)",
+                    ESCAPE,
+                    "\\[\\^?(?:\\]" + RANGE_END + ")?(?:" + NAMED_CLASS + "|" + CLASS_MEMBER + RANGE_END + ")*\\]"),
+            Pattern.DOTALL);
+
     private static final Parameter LITERAL = new Parameter.StringLiteral();
 
     /** Is true if any part of a string matches a pattern. */
@@ -96,7 +113,10 @@ public final class RegexFunctions {
         double groupFactor = 1;
         double length = pattern.length();
         Matcher repetition = REPETITION.matcher(pattern);
-        while (repetition.find()) {
+        while (length <= MAX_EXPANDED_LENGTH && repetition.find()) {
+            if (repetition.group(2) == null) {
+                continue;
+            }
             double count = Math.max(1, Double.parseDouble(repetition.group(2)));
             if (repetition.group(1) == null) {
                 length += count;

@@ -39,6 +39,9 @@ class FunctionResultsTest extends SessionFixture {
             REGEXP_EXTRACT('BRK.B', '\\.(.)', 1), REGEXP_EXTRACT('BRK', '\\.'), REGEXP_EXTRACT('ab', '(x)?b'); B|NULL|b
             REGEXP_REPLACE('a1b22', '([a-z])(\\d+)', '\\2\\\\\\1$1'), REGEXP_REPLACE('a😀', '', '-'); 1\\a$122\\b$1|-a-😀-
             REGEXP_LIKE(LPAD('!', 1000, 'a'), '^(a+)+$'), REGEXP('a', '(a?a?a?a?a?a?a?a?a?){40}'); f|t
+            REGEXP_REPLACE('a—b', '\\x{2014}', '-'), REGEXP('—', '[\\x{2010}-\\x{2015}]'); a-b|t
+            REGEXP('{', '[]{2000}]'), REGEXP('2', '[[:alpha:]{2000}]'), REGEXP('{2000}', '\\Q{2000}\\E'); t|t|t
+            REGEXP('{2000}', '\\{2000}'), REGEXP(')', '\\){1,500}'), REGEXP('a', '\\Qa\\E{1,500}'); t|t|t
             ROUND(1.2345, 7 / 2), ROUND(1.2345, CAST(SQRT(5) AS INT)), 'ab' LIKE LOWER('A') || '%'; 1.235|1.23|t
             """)
     void computesScalars(String items, String expectedRow) throws InterruptedException {
@@ -53,6 +56,9 @@ class FunctionResultsTest extends SessionFixture {
             MEDIAN(label); DATATYPE_MISMATCH; must be a number
             REGEXP_LIKE(label, '(?=a)'); INVALID_PARAMETER_VALUE; syntax of RE2
             REGEXP_LIKE(label, '((a{1000}){1000}){1000}'); PROGRAM_LIMIT_EXCEEDED; repetition counts
+            REGEXP_LIKE(label, '(\\\\x{900}){9}'); PROGRAM_LIMIT_EXCEEDED; repetition counts
+            REGEXP_LIKE(label, '[+-[:alpha:](a{90}){90}]'); PROGRAM_LIMIT_EXCEEDED; repetition counts
+            REGEXP_LIKE(label, '\\Q[\\\\Ea{90}\\Q\\E{90}]'); PROGRAM_LIMIT_EXCEEDED; repetition counts
             REGEXP_EXTRACT(label, '(a)', 2); INVALID_PARAMETER_VALUE; has no group 2
             REGEXP_REPLACE(label, 'a', '\\n'); INVALID_PARAMETER_VALUE; for a backslash
             REGEXP_REPLACE(LPAD('', 1000), '', ''); INVALID_PARAMETER_VALUE; overflow
