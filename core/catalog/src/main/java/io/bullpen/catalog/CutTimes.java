@@ -225,9 +225,24 @@ public final class CutTimes {
     /** Returns false if the branch at {@code index} is unchanged, or only gains or only loses differences from that at {@code otherIndex}. */
     private static boolean changesDifferences(
             List<BranchSignature> oldBranches, List<BranchSignature> newBranches, int index, int otherIndex) {
-        List<Object> oldDifferences = oldBranches.get(index).listDifferences(oldBranches.get(otherIndex));
-        List<Object> newDifferences = newBranches.get(index).listDifferences(newBranches.get(otherIndex));
-        return !oldBranches.get(index).contents().equals(newBranches.get(index).contents())
+        BranchSignature oldBranch = oldBranches.get(index);
+        BranchSignature oldOther = oldBranches.get(otherIndex);
+        BranchSignature newBranch = newBranches.get(index);
+        BranchSignature newOther = newBranches.get(otherIndex);
+        // Column order covers renamed columns, and column names cover a value that recurs in another column.
+        return changesDifferences(oldBranch, oldOther, newBranch, newOther)
+                || changesDifferences(
+                        oldBranch.retainCommonColumns(newBranch),
+                        oldOther.retainCommonColumns(newOther),
+                        newBranch.retainCommonColumns(oldBranch),
+                        newOther.retainCommonColumns(oldOther));
+    }
+
+    private static boolean changesDifferences(
+            BranchSignature oldBranch, BranchSignature oldOther, BranchSignature newBranch, BranchSignature newOther) {
+        List<Object> oldDifferences = oldBranch.listDifferences(oldOther);
+        List<Object> newDifferences = newBranch.listDifferences(newOther);
+        return !oldBranch.contents().equals(newBranch.contents())
                 && !isSubsequence(oldDifferences, newDifferences)
                 && !isSubsequence(newDifferences, oldDifferences);
     }

@@ -254,6 +254,49 @@ class DefinitionStatementsTest extends SessionFixture {
         execute(gaps.formatted("'x'", low, 5, "'z'", low, 20));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            %s; MAX(y)
+            SUM(%s) OVER (PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING); MAX(y)
+            MIN(%s) OVER (PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING); MAX(y)
+            COUNT(*) OVER (PARTITION BY %s ORDER BY ts ROWS 1 PRECEDING); MAX(y)
+            1; SUM(%s)
+            1; COUNT(*) FILTER (WHERE %s > 1)
+            """)
+    void refusesToChangeAnErrorThatRemovesRowsFromSessions(String column, String aggregate)
+            throws InterruptedException {
+        String statement = """
+                CREATE OR REPLACE QUERY q AS WITH f AS (SELECT *, %s AS y FROM trades)
+                SELECT symbol, %s AS n FROM SESSION(TABLE f PARTITION BY symbol, DESCRIPTOR(ts), INTERVAL '5' SECOND)
+                GROUP BY symbol, window_start, window_end""".formatted(column, aggregate);
+        String original = statement.formatted("100 / SECOND(ts)");
+        execute(original);
+
+        for (String argument : List.of("100 / NULLIF(SECOND(ts), 0)", "SECOND(ts)")) {
+            assertFails(statement.formatted(argument), SqlState.FEATURE_NOT_SUPPORTED, "of its sessions");
+        }
+        execute(original.replace(" AS n", " + 1 AS n, MAX(ts) AS last_time"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            1 AS x, 1 AS y; 2, 1; 2 AS x, 1 AS y; 2, 2
+            1 AS x, 2 AS y; 2, 1; 1 AS y, 2 AS x; 2, 1
+            1 AS x; 2; 2 AS x, 1 AS y; 1, 2
+            """)
+    void refusesToMoveABranchWhoseLabelsRecurInAnotherColumn(
+            String oldFirst, String oldSecond, String newFirst, String newSecond) throws InterruptedException {
+        String statement =
+                "CREATE OR REPLACE QUERY q AS " + formatMarkouts("x5 y20").replaceAll("'.' AS branch", "%s");
+        execute(statement.formatted(oldFirst, oldSecond));
+
+        assertFails(
+                statement.formatted(newFirst, newSecond),
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "cannot change several branches");
+        execute(statement.formatted(oldFirst.replace("AS x", "AS renamed"), oldSecond));
+    }
+
     /** Each of {@code branches} is a letter and a join delay in seconds. */
     private static String formatMarkouts(String branches) {
         return branches.replace(" ", " UNION ALL ").replaceAll("([a-z])(\\d+)", """

@@ -1,5 +1,6 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Window;
 import java.util.ArrayList;
@@ -13,13 +14,32 @@ import java.util.stream.Stream;
  *
  * @param timing differs between two branches of a plan if their results can have different times
  * @param contents the rows and then the values of the branches, described without their timing
+ * @param columnNames the names of the first values in {@code contents}; the others are predicates
  */
-public record BranchSignature(List<Object> timing, List<Object> contents) {
+public record BranchSignature(List<Object> timing, List<Object> contents, List<String> columnNames) {
     private static final Window PLACEHOLDER_WINDOW = new Window(Window.Kind.TUMBLE, 1, 1, 0);
 
     /** {@code timingProperty} lists the timing of each branch of a node. A union is divided only if those differ. */
     public static List<BranchSignature> listBranches(LogicalPlan plan, Function<LogicalNode, List<?>> timingProperty) {
-        return listBranches(plan.root(), timingProperty, List.of(), List.of());
+        return listBranches(
+                plan.root(),
+                timingProperty,
+                List.of(),
+                List.of(),
+                plan.columns().stream().map(Column::name).toList());
+    }
+
+    /** Returns this signature with only the columns that {@code other} has too, each paired with its name and sorted by it. */
+    public BranchSignature retainCommonColumns(BranchSignature other) {
+        List<String> commonNames = columnNames.stream()
+                .filter(other.columnNames::contains)
+                .distinct()
+                .sorted()
+                .toList();
+        List<Object> retained = new ArrayList<>(contents.subList(0, 1));
+        commonNames.forEach(name -> retained.add(List.of(name, contents.get(1 + columnNames.indexOf(name)))));
+        retained.addAll(contents.subList(1 + columnNames.size(), contents.size()));
+        return new BranchSignature(timing, retained, commonNames);
     }
 
     /** Returns the elements of {@link #contents} that differ from those of {@code other} at the same index. */
@@ -35,18 +55,29 @@ public record BranchSignature(List<Object> timing, List<Object> contents) {
             LogicalNode node,
             Function<LogicalNode, List<?>> timingProperty,
             List<Object> outerTiming,
-            List<Expression> values) {
+            List<Expression> values,
+            List<String> columnNames) {
         if (node instanceof ProjectNode project) {
+            // The numeric suffix of a generated name differs between plans.
+            List<String> names = columnNames.isEmpty()
+                    ? project.columns().stream()
+                            .map(column -> column.name().replaceFirst("^(\\$.*)_\\d+$", "$1"))
+                            .toList()
+                    : columnNames;
             return listBranches(
-                    project.input(), timingProperty, outerTiming, SessionSignature.inlineColumns(project, values));
+                    project.input(),
+                    timingProperty,
+                    outerTiming,
+                    SessionSignature.inlineColumns(project, values),
+                    names);
         }
         List<?> ownTiming = timingProperty.apply(node).stream().distinct().toList();
         List<Object> timing = List.of(outerTiming, ownTiming);
         if (ownTiming.size() == 1 || !SessionSignature.containsUnion(node)) {
-            return List.of(new BranchSignature(timing, describeContents(node, values)));
+            return List.of(new BranchSignature(timing, describeContents(node, values), columnNames));
         }
         Function<LogicalNode, List<BranchSignature>> inputBranches = switch (node) {
-            case UnionNode _ -> input -> listBranches(input, timingProperty, outerTiming, values);
+            case UnionNode _ -> input -> listBranches(input, timingProperty, outerTiming, values, columnNames);
             case FilterNode filter
             when !values.isEmpty() ->
                 input -> listBranches(
@@ -54,8 +85,9 @@ public record BranchSignature(List<Object> timing, List<Object> contents) {
                         timingProperty,
                         outerTiming,
                         Stream.concat(values.stream(), Stream.of(filter.predicate()))
-                                .toList());
-            default -> input -> listBranches(input, timingProperty, timing, List.of());
+                                .toList(),
+                        columnNames);
+            default -> input -> listBranches(input, timingProperty, timing, List.of(), List.of());
         };
         return node.getInputs().stream()
                 .map(inputBranches)

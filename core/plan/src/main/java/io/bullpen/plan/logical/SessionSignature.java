@@ -1,13 +1,18 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.expression.OverCall;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +30,7 @@ public final class SessionSignature {
                 List.of(List.of(
                         session.gapNanos(),
                         describeRows(session.input()),
+                        describeErrorChecks(session),
                         session.keys().stream()
                                 .map(key -> describeValue(session.input(), key.expression()))
                                 .collect(Collectors.toSet())));
@@ -32,6 +38,64 @@ public final class SessionSignature {
                 node.getInputs().stream()
                         .flatMap(input -> describeBranches(input).stream())
                         .toList();
+        };
+    }
+
+    /** Describes the values whose errors remove rows at or below {@code node}, where {@link #describeRows} omits them. */
+    private static Set<Object> describeErrorChecks(LogicalNode node) {
+        Set<Object> checks = new HashSet<>();
+        List<LogicalNode> inputs = node.getInputs();
+        for (int index = 0; index < inputs.size(); index++) {
+            for (Object check : describeErrorChecks(inputs.get(index))) {
+                checks.add(inputs.size() == 1 ? check : List.of(index, check));
+            }
+        }
+        List<Expression> values = new ArrayList<>(
+                switch (node) {
+                    case OverNode over -> over.keys();
+                    case LookupJoinNode join -> join.keys();
+                    default -> List.<Expression>of();
+                });
+        listAggregates(node).forEach(call -> values.addAll(call.listArguments()));
+        if (!values.isEmpty()) {
+            Set<ColumnReference> fallibleColumns = findFallibleColumns(inputs.getFirst());
+            values.stream()
+                    .filter(value -> Expressions.canFail(value, fallibleColumns))
+                    .forEach(value -> checks.add(describeValue(inputs.getFirst(), value)));
+        }
+        return checks;
+    }
+
+    /** Returns a superset of the columns of {@code node} that can hold an error. */
+    private static Set<ColumnReference> findFallibleColumns(LogicalNode node) {
+        Set<ColumnReference> columns = new HashSet<>();
+        node.getInputs().forEach(input -> columns.addAll(findFallibleColumns(input)));
+        if (node instanceof ProjectNode project) {
+            return project.columns().stream()
+                    .filter(column -> Expressions.canFail(column.expression(), columns))
+                    .map(NamedExpression::toReference)
+                    .collect(Collectors.toSet());
+        }
+        if (node instanceof GapFillNode fill) {
+            fill.carried().stream()
+                    .filter(column -> Expressions.canFail(column.expression(), columns))
+                    .forEach(column -> columns.add(column.toReference()));
+        }
+        for (AggregateCall call : listAggregates(node)) {
+            switch (call.function()) {
+                case COUNT, MIN, MAX, FIRST_VALUE, LAST_VALUE -> {}
+                default -> columns.add(call.toReference());
+            }
+        }
+        return columns;
+    }
+
+    private static List<AggregateCall> listAggregates(LogicalNode node) {
+        return switch (node) {
+            case OverNode over -> over.calls().stream().map(OverCall::aggregate).toList();
+            case WindowAggregateNode aggregate -> aggregate.calls();
+            case SessionAggregateNode session -> session.calls();
+            default -> List.of();
         };
     }
 

@@ -124,7 +124,8 @@ final class QueryReplacement {
         if (!CutTimes.haveEqualSessions(oldPlan, draft.plan())) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "a replacement of a query cannot change the joins, the keys or the filters of its sessions, because open sessions would be"
+                    "a replacement of a query cannot change the joins, the keys or the filters of its sessions, or an aggregate"
+                            + " argument or key whose error would remove a row from them, because open sessions would be"
                             + " omitted or repeated; add WITH ('state' = 'empty') to accept that");
         }
         if (CutTimes.haveAmbiguousBranches(oldPlan, draft.plan())) {
