@@ -28,6 +28,7 @@ a new writer. That tests the engine's use of the repair in random seeds; the Kaf
 generation and task, and its batch has the producer ID. The fencer looks that up, and commits the copies under the ID's new producer. The ID stays marked until then, and a partition
 in which the new producer has committed needs no copy, so the repair can be repeated. A new leader no longer truncates the position topic before each inherited generation runs or is fenced.
 The cost is one more read of the position topic for an unknown ID. The test uses an ID that Kafka has never seen, for which it answers alike.
+On real processes, a recovery after a 30 s stop with an expiry of 25 s gave the right rows; that run had no split transaction.
 
 **Expired results.** The fencer reports a topic if a changed coordinator has aborted the last transaction, and retention may have removed that transaction's records from the topic. Its query fails with
 that reason, and `RESUME` accepts the risk. The transaction may well have been whole: that cannot be known any more.

@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import io.bullpen.expectation.ExpectedFailure;
+import java.time.Duration;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,6 +116,20 @@ public class BrokerRestrictionTest {
                 .isInstanceOfSatisfying(
                         LogException.class,
                         failure -> assertThat(failure.collectMessagesByTopic()).containsOnlyKeys(topics));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "F52a", message = "fencing beside a topic that is too small for a marker")
+    void fencesAWriterWhoseTopicIsTooSmallForAMarker() {
+        LogPartition healthy = cluster.createPartition("healthy");
+        cluster.log.createTopic("small", 1, Map.of("max.message.bytes", "10")).join();
+        var chunks = List.of(encodeValues(healthy, List.of("row")), encodeValues(new LogPartition("small", 0), List.of("row")));
+        try (KafkaLogService log = cluster.openService(Map.of())) {
+            assertFails(log.openWriter("small").join().commit(chunks), Reason.REFUSED, "small");
+            assertThat(log.fenceWriters(List.of("small"), List.of("healthy", "small")))
+                    .as("fencing beside a topic that is too small for a marker")
+                    .succeedsWithin(Duration.ofSeconds(15));
+        }
     }
 
     @Test
