@@ -238,8 +238,9 @@ class TransactionSafetyTest {
     @CsvSource({"false, false", "true, false", "false, true", "true, true"})
     void completesATransactionThatIsSplitBetweenTopicsDuringTheFencing(boolean isResultCommitted, boolean isAborted) {
         LogPartition result = cluster.createPartition(resultTopic);
-        commitValue("first");
-        // The restart increments the coordinator epoch.
+        writeValue("first");
+        commitAndAwaitMarkers();
+        // The restart increments the coordinator epoch, and would repeat the markers of an incomplete commit with it.
         cluster.stopBroker(0);
         cluster.startBroker(0);
         cluster.log.awaitCommits(List.of(name)).join();
