@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.expectation.ExpectedFailure;
-import java.time.Duration;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +11,9 @@ import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.expectation.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -122,10 +122,13 @@ public class BrokerRestrictionTest {
     @ExpectedFailure(bug = "F52a", message = "fencing beside a topic that is too small for a marker")
     void fencesAWriterWhoseTopicIsTooSmallForAMarker() {
         LogPartition healthy = cluster.createPartition("healthy");
-        cluster.log.createTopic("small", 1, Map.of("max.message.bytes", "10")).join();
-        var chunks = List.of(encodeValues(healthy, List.of("row")), encodeValues(new LogPartition("small", 0), List.of("row")));
+        LogPartition small = cluster.createPartition("small");
+        var chunks = List.of(encodeValues(healthy, List.of("row")), encodeValues(small, List.of("row")));
         try (KafkaLogService log = cluster.openService(Map.of())) {
-            assertFails(log.openWriter("small").join().commit(chunks), Reason.REFUSED, "small");
+            log.openWriter("small").join().append(chunks).join();
+            log.configureTopics("small"::equals, Map.of("max.message.bytes", "10"))
+                    .join();
+            cluster.awaitMetadata();
             assertThat(log.fenceWriters(List.of("small"), List.of("healthy", "small")))
                     .as("fencing beside a topic that is too small for a marker")
                     .succeedsWithin(Duration.ofSeconds(15));
