@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -69,6 +70,21 @@ public record ArrivalBounds(
                 .filter(bound -> bound.offsets().end() > offset)
                 .toList();
         return withBlocks(ArrivalBoundBlock.encodeBlocks(remaining), blocks.subList(index + 1, blocks.size()));
+    }
+
+    /** Returns the bounds of the records below {@code endOffset}. */
+    ArrivalBounds truncateAt(long endOffset) {
+        List<ArrivalBound> remaining = streamBounds(0)
+                .filter(bound -> bound.offsets().start() < endOffset)
+                .map(bound -> new ArrivalBound(
+                        partition,
+                        new OffsetRange(
+                                bound.offsets().start(),
+                                Math.min(bound.offsets().end(), endOffset)),
+                        bound.timeNanos()))
+                .toList();
+        return new ArrivalBounds(
+                partition, Math.min(firstReplayableOffset, endOffset), ArrivalBoundBlock.encodeBlocks(remaining));
     }
 
     public int countBounds() {

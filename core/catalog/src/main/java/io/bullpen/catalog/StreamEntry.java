@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -188,6 +189,39 @@ public record StreamEntry(
             copy.marks = newMarks;
             copy.boundsByPartition = retainedBounds;
             copy.schemaHistory = schemaHistory.pruneBelow(startOffsets);
+        });
+    }
+
+    /**
+     * Returns this stream after a truncation, with the history that decides the outcomes of its surviving records.
+     *
+     * @param survivingEnd by partition, the offset from which records were removed or replaced
+     */
+    public StreamEntry truncateAt(
+            IntToLongFunction survivingEnd,
+            List<OffsetRange> retained,
+            Map<Integer, List<OffsetRange>> newSideOutputs) {
+        Map<Integer, ArrivalBounds> bounds = new TreeMap<>(boundsByPartition);
+        bounds.replaceAll((partition, old) -> old.truncateAt(survivingEnd.applyAsLong(partition)));
+        // An advance may have followed the truncation, so moving it below a retained record could make that one late.
+        Stream<SourcePoint> movedAdvances = advances.stream()
+                .map(advance -> new SourcePoint(
+                        advance.partition(),
+                        Math.min(
+                                advance.offset(),
+                                retained.get(advance.partition()).end()),
+                        advance.watermarkNanos(),
+                        advance.counts()));
+        return copyWith(copy -> {
+            copy.advances = StreamHistory.retainHighest(movedAdvances, SourcePoint::offset);
+            copy.committedSideOutputs = newSideOutputs;
+            copy.marks = marks.stream()
+                    .filter(mark -> mark.points().stream()
+                            .allMatch(point -> point.offset() <= survivingEnd.applyAsLong(point.partition())))
+                    .toList();
+            copy.boundsByPartition = bounds;
+            copy.schemaHistory = schemaHistory.truncateAt(survivingEnd);
+            copy.requiredWatermarks = List.of();
         });
     }
 

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -256,6 +258,40 @@ public record SchemaHistory(
     /** Returns the part that holds for any topic. */
     public SchemaHistory withoutOffsets() {
         return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of(), List.of());
+    }
+
+    /** Returns the part that holds if each partition keeps only its records below {@code endOffset}. */
+    public SchemaHistory truncateAt(IntToLongFunction endOffset) {
+        return new SchemaHistory(
+                schemas,
+                missingSchemas.stream()
+                        .map(missing -> new MissingSchema(
+                                missing.id(),
+                                missing.partition(),
+                                Math.min(missing.endOffset(), endOffset.applyAsLong(missing.partition()))))
+                        .filter(missing -> missing.endOffset() > 0)
+                        .toList(),
+                additions.stream()
+                        .map(addition -> new ColumnAddition(
+                                addition.firstIndex(), limitOffsets(addition.endOffsets(), endOffset)))
+                        .toList(),
+                legacyEndOffsets == null ? null : limitOffsets(legacyEndOffsets, endOffset),
+                lenientEndOffsets == null ? null : limitOffsets(lenientEndOffsets, endOffset),
+                checkedRanges.stream()
+                        .map(range -> new CheckedRange(
+                                range.partition(),
+                                range.startOffset(),
+                                Math.min(range.endOffset(), endOffset.applyAsLong(range.partition())),
+                                range.knownIds(),
+                                range.minId()))
+                        .filter(range -> range.startOffset() < range.endOffset())
+                        .toList());
+    }
+
+    private static List<Long> limitOffsets(List<Long> offsets, IntToLongFunction maxOffset) {
+        return IntStream.range(0, offsets.size())
+                .mapToObj(partition -> Math.min(offsets.get(partition), maxOffset.applyAsLong(partition)))
+                .toList();
     }
 
     /** Omits the missing schemas of the records below {@code startOffsets}, which nobody can read again. */

@@ -29,7 +29,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
     /**
      * Where the new dataflows begin to read.
      *
-     * @param replacement the stream without its history, if recorded offsets now name other records
+     * @param replacement the stream without the history of its lost records, if recorded offsets now name other records
      * @param lostNanos a time above the lost records, or {@code Long.MIN_VALUE} if this stream has lost none
      */
     record Start(String table, @Nullable StreamEntry replacement, List<SourcePoint> points, long lostNanos) {
@@ -51,14 +51,13 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                     .id();
             return context.log()
                     .listOffsets(topic)
-                    .thenCompose(offsets -> findStart(topicId, offsets.subList(0, stream.partitionCount()), cutNanos));
+                    .thenCompose(offsets -> topicId.equals(stream.topicId())
+                            ? findStart(offsets.subList(0, stream.partitionCount()), cutNanos)
+                            : startOnNewTopic(topicId, offsets));
         });
     }
 
-    private CompletableFuture<Start> findStart(String topicId, List<OffsetRange> retained, long cutNanos) {
-        if (!topicId.equals(stream.topicId())) {
-            return startWithoutHistory(topicId, retained, _ -> 0);
-        }
+    private CompletableFuture<Start> findStart(List<OffsetRange> retained, long cutNanos) {
         SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
         return Futures.collectAll(streamReadPositions()
                         .map(positions -> loss.checkTruncated(positions, retained))
@@ -66,7 +65,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 .thenCompose(probes -> {
                     boolean truncated = probes.contains(true);
                     CompletableFuture<Start> start = truncated
-                            ? startWithoutHistory(topicId, retained, this::findReadOffset)
+                            ? startAfterTruncation(loss, retained)
                             : omitCompactedOffsets(loss, stream.listReplayableOffsets(retained))
                                     .thenCompose(complete -> startFromMarks(loss, complete, cutNanos));
                     // Truncated records can be newer than any that remain.
@@ -135,29 +134,58 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                 .thenApply(lostNanos -> new Start(getTable(), null, points, lostNanos));
     }
 
-    private CompletableFuture<Start> startWithoutHistory(
-            String topicId, List<OffsetRange> retained, IntToLongFunction firstOffset) {
+    private CompletableFuture<Start> startOnNewTopic(String topicId, List<OffsetRange> retained) {
+        List<SourcePoint> points =
+                StartPoints.selectPoints(List.of(), retained, Long.MIN_VALUE).points();
+        StreamEntry replacement = new StreamEntry(
+                        stream.table(), topicId, retained.size(), List.of(), mapOffsetsBelow(points))
+                .withTiming(stream.timing())
+                .withSchemaHistory(stream.schemaHistory().truncateAt(_ -> 0));
+        return startWithReplacement(replacement, points, retained);
+    }
+
+    private CompletableFuture<Start> startAfterTruncation(SourceLoss loss, List<OffsetRange> retained) {
+        return Futures.collectAll(streamReadPositions()
+                        .map(positions -> loss.findSurvivingEnds(positions, retained))
+                        .toList())
+                .thenCompose(endsByDataflow -> {
+                    IntToLongFunction survivingEnd = partition -> endsByDataflow.stream()
+                            .mapToLong(ends -> ends.get(partition))
+                            .min()
+                            .orElseThrow();
+                    List<SourcePoint> points = IntStream.range(0, retained.size())
+                            .mapToObj(
+                                    index -> findReadPoint(index, retained.get(index), survivingEnd.applyAsLong(index)))
+                            .toList();
+                    return startWithReplacement(
+                            stream.truncateAt(survivingEnd, retained, mapOffsetsBelow(points)), points, retained);
+                });
+    }
+
+    /** Returns the last read offset within {@code retained}, with the highest watermark that a surviving mark gives it. */
+    private SourcePoint findReadPoint(int partition, OffsetRange retained, long survivingEndOffset) {
+        long offset = Math.clamp(findReadOffset(partition), retained.start(), retained.end());
+        long watermarkNanos = context.listMarks(getTable()).stream()
+                .flatMap(mark -> mark.findPoint(partition).stream())
+                .filter(point -> point.offset() <= Math.min(offset, survivingEndOffset))
+                .mapToLong(SourcePoint::watermarkNanos)
+                .reduce(Long.MIN_VALUE, Math::max);
+        return new SourcePoint(partition, offset, watermarkNanos);
+    }
+
+    private static Map<Integer, List<OffsetRange>> mapOffsetsBelow(List<SourcePoint> points) {
+        Map<Integer, List<OffsetRange>> rangesByPartition = new TreeMap<>();
+        points.forEach(point -> rangesByPartition.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
+        return rangesByPartition;
+    }
+
+    private CompletableFuture<Start> startWithReplacement(
+            StreamEntry replacement, List<SourcePoint> points, List<OffsetRange> retained) {
         if (context.catalog().listDataflows(getTable()).size() > failedDataflows.size()) {
             throw createRefusal(
                     getTable(),
                     "its topic was replaced or truncated, and not all of its queries have failed; drop the others");
         }
-        List<SourcePoint> points = IntStream.range(0, stream.partitionCount())
-                .mapToObj(index -> new SourcePoint(
-                        index,
-                        Math.clamp(
-                                firstOffset.applyAsLong(index),
-                                retained.get(index).start(),
-                                retained.get(index).end()),
-                        Long.MIN_VALUE))
-                .toList();
-        Map<Integer, List<OffsetRange>> committedSideOutputs = new TreeMap<>();
-        points.forEach(
-                point -> committedSideOutputs.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
-        StreamEntry replacement = new StreamEntry(
-                        stream.table(), topicId, stream.partitionCount(), List.of(), committedSideOutputs)
-                .withTiming(stream.timing())
-                .withSchemaHistory(stream.schemaHistory().withoutOffsets());
         return new SourceLoss(context.log(), context.executor(), replacement)
                 .boundLostNanos(points, retained, getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), replacement, points, lostNanos));

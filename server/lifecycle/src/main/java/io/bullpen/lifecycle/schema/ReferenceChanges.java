@@ -20,7 +20,10 @@ import io.bullpen.sql.Statement.ObjectKind;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,6 +32,9 @@ import java.util.stream.Collectors;
 public final class ReferenceChanges {
     /** A change that is at most this far ahead of the output keeps its time, so that consecutive statements need no scan. */
     private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Output that is at most this old has no backlog. */
+    private static final long MAX_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
     private ReferenceChanges() {}
 
@@ -62,6 +68,8 @@ public final class ReferenceChanges {
                 listReaders(context.catalog(), table).isEmpty()
                         ? recording.recordChanges(applyFromBeginning(entry, edit))
                         : findEarliestNanos(context, entry, tails)
+                                .thenCompose(earliestNanos -> findBacklogEndNanos(context, table, tails)
+                                        .thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
                                 .thenCompose(earliestNanos -> applyAtCut(recording, table, edit, earliestNanos));
         return recorded.thenApply(_ -> edit);
     }
@@ -106,6 +114,59 @@ public final class ReferenceChanges {
                         .toList())
                 .thenApply(latestTimes -> Math.max(
                         lastPastNanos, Math.min(Math.max(lastNanos, gapEndNanos), Collections.max(latestTimes))));
+    }
+
+    /**
+     * Returns the time that the readers of {@code table} are catching up to, or {@code Long.MIN_VALUE} if the cut of a dataflow
+     * in their groups is near it. Failed queries resume at a wall-clock time, so the clock stands for their backlog.
+     */
+    private static CompletableFuture<Long> findBacklogEndNanos(
+            ChangeContext context, String table, Function<StreamEntry, StreamTail> tails) {
+        Catalog catalog = context.catalog();
+        ClusterStatus status = context.control().getStatus();
+        long nowNanos = context.getNowNanos();
+        List<DataflowEntry> dataflows = listReaders(catalog, table).stream()
+                .filter(QueryEntry::isCurrent)
+                .map(query -> CatalogLookup.getDataflow(catalog, query).getGroup())
+                .distinct()
+                .flatMap(group -> CatalogLookup.listDataflows(catalog, group).stream())
+                .toList();
+        List<DataflowEntry> healthy =
+                dataflows.stream().filter(dataflow -> dataflow.error() == null).toList();
+        if (healthy.isEmpty() && !dataflows.isEmpty()) {
+            return CompletableFuture.completedFuture(nowNanos);
+        }
+        if (healthy.stream().anyMatch(dataflow -> status.findPublishedNanos(dataflow) >= nowNanos - MAX_LAG_NANOS)) {
+            return CompletableFuture.completedFuture(Long.MIN_VALUE);
+        }
+        List<DataflowEntry> lagging = healthy.stream()
+                .filter(dataflow -> mayHaveBacklog(dataflow, status))
+                .toList();
+        Map<String, CompletableFuture<Long>> watermarksByTable = new TreeMap<>();
+        for (DataflowEntry dataflow : lagging) {
+            for (String name : dataflow.listTables()) {
+                var _ = watermarksByTable.computeIfAbsent(
+                        name, _ -> tails.apply(catalog.getStream(name)).scanWatermarkNanos(catalog, status, nowNanos));
+            }
+        }
+        return Futures.collectAll(List.copyOf(watermarksByTable.values()))
+                .thenApply(_ -> lagging.stream()
+                        .mapToLong(dataflow -> dataflow.listTables().stream()
+                                .mapToLong(name -> Objects.requireNonNull(watermarksByTable.get(name))
+                                        .resultNow())
+                                .min()
+                                .orElseThrow())
+                        .reduce(Long.MIN_VALUE, Math::max));
+    }
+
+    /** Returns false if the output has reached the watermark of a partition that is read to its end. */
+    private static boolean mayHaveBacklog(DataflowEntry dataflow, ClusterStatus status) {
+        long committedNanos = status.findCommittedNanos(dataflow);
+        return committedNanos <= dataflow.startNanos()
+                || status.listTasks(dataflow).stream()
+                        .flatMap(task -> task.partitions().stream())
+                        .noneMatch(reader ->
+                                reader.nextOffset() >= reader.endOffset() && reader.watermarkNanos() <= committedNanos);
     }
 
     /** Until a resumed reader has passed its gap, its dataflow's cut does not cover the results from before that gap. */

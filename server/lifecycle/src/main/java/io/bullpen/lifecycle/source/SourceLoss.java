@@ -52,6 +52,49 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                 .whenComplete((_, _) -> reader.close());
     }
 
+    /** Returns for each partition the first offset that was truncated after it was read, or else the end of {@code retained}. */
+    public CompletableFuture<List<Long>> findSurvivingEnds(
+            Map<Integer, ReadPosition> readPositions, List<OffsetRange> retained) {
+        List<Long> ends =
+                new ArrayList<>(retained.stream().map(OffsetRange::end).toList());
+        LogReader reader = log.openReader();
+        CompletableFuture<Void> search = CompletableFuture.allOf();
+        for (Map.Entry<Integer, ReadPosition> entry : readPositions.entrySet()) {
+            int index = entry.getKey();
+            ReadPosition read = entry.getValue();
+            OffsetRange range = retained.get(index);
+            search = search.thenCompose(_ -> checkTruncated(Map.of(index, read), retained))
+                    .thenCompose(truncated -> truncated
+                            ? findEpochEnd(
+                                    reader,
+                                    index,
+                                    read.leaderEpoch(),
+                                    range.start(),
+                                    Math.min(read.offset(), range.end()))
+                            : CompletableFuture.completedFuture(range.end()))
+                    .thenAccept(endOffset -> ends.set(index, endOffset));
+        }
+        return search.thenApply(_ -> ends).whenComplete((_, _) -> reader.close());
+    }
+
+    /** Finds by binary search the first offset from {@code startOffset} on whose record has an epoch above {@code leaderEpoch}. */
+    private CompletableFuture<Long> findEpochEnd(
+            LogReader reader, int partition, int leaderEpoch, long startOffset, long endOffset) {
+        if (startOffset >= endOffset) {
+            return CompletableFuture.completedFuture(endOffset);
+        }
+        long offset = startOffset + (endOffset - startOffset) / 2;
+        var request =
+                new PartitionFetch(new LogPartition(stream.table().topic(), partition), stream.topicId(), offset, 1);
+        return reader.fetch(List.of(request.withUncommitted()), 0)
+                .thenComposeAsync(
+                        results -> results.getFirst().nextOffset() > offset
+                                        && results.getFirst().lastLeaderEpoch() <= leaderEpoch
+                                ? findEpochEnd(reader, partition, leaderEpoch, offset + 1, endOffset)
+                                : findEpochEnd(reader, partition, leaderEpoch, startOffset, offset),
+                        executor);
+    }
+
     /**
      * Returns for each of {@code ranges} an offset from which compaction has removed no record of it. The search goes back
      * from the end, and offsets that it does not reach count as removed.

@@ -35,6 +35,11 @@ public final class StreamTail {
                 .thenApply(_ -> scan.computeLatestNanos());
     }
 
+    /** Returns the table watermark after the scan of {@link #boundLatestNanos}. */
+    public CompletableFuture<Long> scanWatermarkNanos(Catalog catalog, ClusterStatus status, long nowNanos) {
+        return boundLatestNanos(catalog, status, nowNanos).thenApply(_ -> scan.findWatermarkNanos());
+    }
+
     /** Continues from the finished scan of {@code start}, so that the next statement need not repeat it. */
     public void adoptScan(LatestStart start) {
         scan = start.getTail();

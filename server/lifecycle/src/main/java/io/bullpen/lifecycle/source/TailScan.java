@@ -137,11 +137,15 @@ final class TailScan {
      */
     long computeLatestNanos() {
         long newestNanos = findNewestNanos();
-        long watermarkNanos = partitions.stream()
+        long watermarkNanos = findWatermarkNanos();
+        return newestNanos == Long.MIN_VALUE ? watermarkNanos : Math.max(newestNanos + 1, watermarkNanos);
+    }
+
+    long findWatermarkNanos() {
+        return partitions.stream()
                 .mapToLong(partition -> partition.getEndPoint().watermarkNanos())
                 .min()
                 .orElseThrow();
-        return newestNanos == Long.MIN_VALUE ? watermarkNanos : Math.max(newestNanos + 1, watermarkNanos);
     }
 
     long findNewestNanos() {

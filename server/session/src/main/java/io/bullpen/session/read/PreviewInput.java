@@ -31,7 +31,7 @@ record PreviewInput(Topic topic, StreamTable table, Catalog catalog, long nowNan
         }
         StreamEntry current = new StreamEntry(
                         stream.table(), topic.id(), topic.offsets().size(), List.of(), Map.of())
-                .withSchemaHistory(stream.schemaHistory().withoutOffsets());
+                .withSchemaHistory(stream.schemaHistory().truncateAt(_ -> 0));
         return new PreviewInput(topic, table, catalog.apply(List.of(current)), nowNanos);
     }
 

@@ -219,6 +219,26 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
+    @ExpectedFailure(bug = "N92", message = "the cancellation after the registration")
+    void completesACreationThatHasRegisteredItsSchema() {
+        var statement = (Statement.CreateQuery) StatementParser.parseStatement(
+                SqlText.of("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events"));
+        List<CompletableFuture<?>> creations = new ArrayList<>();
+        var _ = cluster.editCatalog(editor -> {
+            creations.add(editor.createQueries(List.of(statement), SimulatedCluster.USER, _ -> {}));
+            return creations.getFirst();
+        });
+        var request = new RegistryTransport.Request(
+                "", new TreeMap<>(), "/subjects/bullpen.results.names-value/versions/1", null);
+        assertThat(simulator.runUntil(() -> registry.sendRequest(request).join().status() == 200, 10_000))
+                .isTrue();
+
+        assertThat(creations.getFirst().cancel(true))
+                .as("the cancellation after the registration")
+                .isFalse();
+    }
+
+    @Test
     void registersNoSchemaForARefusedReplacement() {
         execute("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events");
         int previousId = registry.registerSchema("other-value", "\"long\"");

@@ -8,6 +8,7 @@ import io.bullpen.catalog.SourceGap;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditSnapshot;
 import java.time.Duration;
@@ -15,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceGapTest extends ClusterFixture {
     private static final String RESUME = "ALTER TABLE events RESUME AFTER GAP";
@@ -108,6 +111,99 @@ class SourceGapTest extends ClusterFixture {
     @Test
     void refusesATableWithoutFailedQueries() {
         assertThatThrownBy(() -> execute(RESUME)).hasMessageContaining("none of its queries has failed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsTheOutcomesOfRecordsThatSurviveATruncation(int partition) {
+        String row =
+                "{\"name\":\"accepted\",\"venue\":\"XNYS\",\"event_time\":%d}".formatted(simulator.getEpochMillis());
+        log.appendRecord(new LogPartition("events", partition), null, ByteSlice.ofUtf8(row), Map.of());
+        runFeed(1000);
+        execute("ALTER TABLE events ADD COLUMN venue INT");
+        simulator.runFor(5000);
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:13'");
+        appendEvent(partition, "late", 3000);
+        runFeed(3000);
+        long syncedOffset = log.listOffsets("events").get(1).end();
+        runFeed(3000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        log.truncateRecords(DAMAGED_PARTITION, syncedOffset);
+        cluster.listNodes().forEach(cluster::restartNode);
+        runFeed(15_000);
+        execute(RESUME);
+
+        execute("CREATE QUERY replay WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name NOT LIKE 'k%'");
+        runFeed(8000);
+
+        assertThat(readResults("totals")).noneMatch(result -> result.contains("late"));
+        assertThat(readResults("replay")).containsExactly("{\"name\":\"accepted\"}");
+    }
+
+    @Test
+    void keepsTheMeaningOfAQueryThatPrecedesAnAddedColumn() {
+        execute("CREATE QUERY base AS SELECT *, 2 AS notional FROM events");
+        execute("ALTER TABLE events ADD COLUMN notional INT");
+        runFeed(3000);
+        failQueries(Loss.RECREATED_TOPIC);
+        execute(RESUME);
+
+        execute("CREATE QUERY reader AS SELECT notional FROM base");
+        runFeed(5000);
+
+        assertThat(readResults("reader")).containsOnly("{\"notional\":2}");
+    }
+
+    @Test
+    void startsWithAllPartitionsOfARecreatedTopic() {
+        log.deleteTopic("events");
+        log.ensureTopic("events", 3);
+        for (int second = 0; second < 75; second++) {
+            IntStream.range(0, 3).forEach(partition -> appendEvent(partition, 0));
+            simulator.runFor(1000);
+        }
+
+        execute(RESUME);
+
+        assertThat(getProgress("totals").progress().dataflow().startPoints()).hasSize(3);
+        simulator.runFor(8000);
+        assertThat(readResults("totals")).contains("{\"name\":\"k2\",\"total\":10}");
+        assertThat(countRecords("bullpen.late.events")).isOne();
+        assertOutputEqualsReference();
+    }
+
+    /** The only reader of the table has either failed, or begun to read its stream from the earliest record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesAReferenceChangeToNoRowOfTheBacklog(boolean fails) {
+        execute("DROP QUERY totals");
+        execute("DROP QUERY counts");
+        runFeed(5000);
+        execute("CREATE TABLE fees (name VARCHAR PRIMARY KEY, fee BIGINT)");
+        setFee(0);
+        execute("CREATE QUERY joined WITH ('start' = 'earliest') AS SELECT fee FROM events JOIN fees USING (name)");
+        if (fails) {
+            runFeed(5000);
+            log.deleteTopic("events");
+            log.ensureTopic("events", 2);
+            runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
+        }
+
+        setFee(1);
+        if (fails) {
+            execute(RESUME);
+        }
+        runFeed(3000);
+        simulator.runFor(5000);
+
+        assertThat(readResults("joined")).filteredOn("{\"fee\":1}"::equals).hasSizeBetween(25, 32);
+        assertOutputEqualsReference();
+    }
+
+    private void setFee(long fee) {
+        RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", fee)));
+        simulator.awaitResult(
+                cluster.editCatalog(editor -> editor.editRows("fees", _ -> edit, SimulatedCluster.USER, _ -> {})));
     }
 
     private void failQueries(Loss loss) {
