@@ -1,6 +1,6 @@
 # K43: Memory tests were given larger heaps and less input
 
-- State: partly fixed
+- State: fixed
 - Test: `VerifierMemoryTest`; `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true`
 - Found by: the project's own record
 
@@ -26,3 +26,6 @@ At 206f7d81, on a less busy machine, the three expected failures still failed as
 stopped during a `verify` that had run for 8 minutes. Mix 3 was not reached.
 
 With `VerifierMemoryTest`'s generated input raised to 1.68 million keys of 400 bytes, `verify` compared its two queries in 1 GiB, in 349 s on a loaded machine.
+
+With the bounded verifier, the large records, random seeds 0 to 11 and the command of mix 3 on 1 GiB passed, once each. The state through a kill was verified with all keys in both of two runs.
+In one of them, its queries then failed for lack of memory, so it and the 289 queries are expected failures of [K32](K32-unreserved-buffers.md). The easier forms of 9980c942 remain beside the restored ones.

@@ -15,3 +15,5 @@ coordinator epoch than the writer's last commit marker in the position topic, no
 
 **What still reads result partitions.** Those of one writer: after a change of its transaction coordinator, or if the position topic has no commit of it.
 All of them: if the transaction was aborted before the fencer's first request, by its timeout or by a leader that failed while fencing.
+
+**Runs.** Seed 7102 then had at most 1,019 ms between faults, with its default order of 13 faults; the failed run's list of kinds was not recorded. Seeds 8200 to 8202 had at most 1,826 ms.

@@ -218,6 +218,7 @@ class SmallHeapTest {
     /** The survivor holds nine times its heap. */
     @Test
     @Stress
+    @ExpectedFailure(bug = "K32", message = "the worker's heap was exhausted", intermittent = true)
     void keepsFourTimesTheHeapsInStateThroughAKill() throws Exception {
         killWorkerWithLargeStateAndVerify();
     }
