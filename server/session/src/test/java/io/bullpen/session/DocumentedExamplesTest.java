@@ -7,6 +7,7 @@ import io.bullpen.data.Column;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.sql.SqlScript;
@@ -92,10 +93,18 @@ class DocumentedExamplesTest extends SessionFixture {
         LogicalPlan plan = QueryTranslator.translateQuery(query, CatalogLookup.listTables(control.catalog));
         // Filled windows end with the minute of the newest record.
         long watermarkNanos = plan.listNodes(GapFillNode.class).isEmpty() ? Long.MAX_VALUE : toNanos(0);
-        // A trade whose join delay ends after the newest record has no result yet.
+        // A trade whose join delay ends after the newest record of the right stream has no result yet.
         Map<String, List<EventRow>> decidedRows = new HashMap<>(rowsByStream);
         List<EventRow> trades = rowsByStream.get("trades");
-        long lastNanos = trades.getLast().timeNanos() - plan.root().getDelayNanos();
+        long lastNanos = plan.listNodes(StreamJoinNode.class).stream()
+                .filter(join -> join.outer() || join.range().asOf())
+                .mapToLong(join -> rowsByStream
+                                .get(join.right().findStream().name())
+                                .getLast()
+                                .timeNanos()
+                        - join.range().upperNanos())
+                .min()
+                .orElse(Long.MAX_VALUE);
         decidedRows.put(
                 "trades",
                 trades.stream().filter(row -> row.timeNanos() <= lastNanos).toList());

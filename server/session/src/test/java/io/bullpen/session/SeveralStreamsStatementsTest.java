@@ -80,10 +80,11 @@ class SeveralStreamsStatementsTest extends SessionFixture {
                 SELECT t.symbol, q.bid FROM trades t LEFT JOIN quotes q
                 ON t.symbol = q.symbol AND q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' HOUR LIMIT 5""";
         appendTrade(0, -3_602_000);
-        appendTrade(0, -2_001);
+        appendTrade(0, -1_000);
+        appendQuote("B", -2_001, 1);
         assertThat(queryRows(preview)).isEmpty();
 
-        appendTrade(0, -2_000);
+        appendQuote("B", -2_000, 2);
         assertThat(queryRows(preview)).containsExactly("A|NULL");
     }
 
@@ -98,10 +99,14 @@ class SeveralStreamsStatementsTest extends SessionFixture {
     }
 
     private void appendQuote(long relativeMillis, int bid) {
+        appendQuote("A", relativeMillis, bid);
+    }
+
+    private void appendQuote(String symbol, long relativeMillis, int bid) {
         appendValue(
                 "quotes",
                 0,
-                "{\"symbol\":\"A\",\"bid\":%d,\"ts\":%d}"
-                        .formatted(bid, Simulator.START_EPOCH_MILLIS + relativeMillis));
+                "{\"symbol\":\"%s\",\"bid\":%d,\"ts\":%d}"
+                        .formatted(symbol, bid, Simulator.START_EPOCH_MILLIS + relativeMillis));
     }
 }
