@@ -36,6 +36,24 @@ class ExpiryDuringCreationTest extends ClusterFixture {
     void failsOnlyTheNewQueryIfItsFirstRecordsExpire(int delayMillis) {
         expireDuringCreation(delayMillis);
 
+        assertNewQueryFailed();
+    }
+
+    /** The latency of the requests decides whether the statement lists the offsets before the expiry. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 10, 15, 20, 30, 50, 100})
+    void failsOrOmitsNoRetainedRecordIfRecordsExpireDuringTheListing(int delayMillis) {
+        expireDuringCreation(delayMillis);
+
+        if (getProgress("history").formatState().equals("failed")) {
+            assertNewQueryFailed();
+        } else {
+            assertThat(readResults("history")).hasSize(readResults("totals").size() - 100);
+            assertQueryEqualsReference("history", new SimulatedStore(log));
+        }
+    }
+
+    private void assertNewQueryFailed() {
         assertThat(getProgress("history").formatState()).isEqualTo("failed");
         assertThat(CatalogLookup.getDataflow(
                                 getCatalog(), getProgress("history").entry())

@@ -66,12 +66,16 @@ class MemoryLimitTest extends ClusterFixture {
         int generation = getGenerationNumber("small");
         appendKeys(5000, 1000);
         runFeed(40_000);
+        if (getGenerationNumber("small") != generation) {
+            // The output must be correct after restarts too, whose recovery can exceed 40 s.
+            runFeed(160_000);
+        }
 
+        assertOutputIsCurrent("small");
+        assertOutputEqualsReference();
         assertThat(getGenerationNumber("small"))
                 .as("generation after the burst")
                 .isEqualTo(generation);
-        assertOutputIsCurrent("small");
-        assertOutputEqualsReference();
     }
 
     @Test
