@@ -12,4 +12,6 @@ A larger overdraft would exhaust the heap instead. One fix was built and removed
 Two suspensions were then recorded in time, but the dataflow still restarted, only later. A cut is a whole timestamp, and the burst's keys all have the same one, so the suspended
 queries must hold all of them first, as in K33. The delay also took the small query's latency to 2 s in a test that had passed.
 
-With other timing, the dataflow was still `failing` 40 s after the burst. The test therefore checks the generation first.
+With other timing, the dataflow was still `failing` 40 s after the burst. The test therefore checked the generation first.
+
+An independent reading found that this order skipped both checks of the output. They come first again, after another 160 s if the dataflow has restarted.

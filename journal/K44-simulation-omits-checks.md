@@ -23,3 +23,5 @@ A first rule for `verify` used the watermark instead of the newest row. It was w
 
 The scenario still declares its retention after slow markers, because Kafka removes nothing by age from a topic without one. A query that never noticed the deletion of its
 topic has nothing to compare. The old seeds draw other runs after any change to the engine, so they were not kept.
+
+An independent reading found the new comparisons stricter. An expiry at 20 ms had lost its test; `ExpiryDuringCreationTest` now also covers 2 to 100 ms, and requires a failure or every retained row.

@@ -19,3 +19,5 @@
 
 **Open:** `QuotaInjector` allows 80% of the measured rate, where its first guess came to 46%. With 46%, seed 51804's output did not reach the time of the check
 within three minutes. Two groups of queries and five readers of the catalog share that quota, which leaves each group less than a quarter of the feed's pace.
+
+An independent reading found the seven changed unit and cluster tests at least as strict as before the change. The links, the takeover time and the end of a split remain looser than at first.

@@ -17,3 +17,5 @@ What no longer exists cannot be classified: the lost records themselves, and a l
 and the recorded gap shows it. A pass that meets compacted or truncated offsets still ends there with that gap.
 
 The test first depended on a race: if the last query fails before it has taken the future offsets from the pass, both wait for `RESUME AFTER GAP`. It now waits for that handover.
+
+An independent reading found the replaced test stricter: it has the same assertions without `RESUME AFTER GAP`. It does not cover a failure before the handover.

@@ -8,3 +8,5 @@ The fix of F54 requested only the 16 lowest unlisted IDs, and counted the others
 
 Every ID below the limit, which is over a million above the highest listed one, is now requested. So unframed records that name such low IDs cost a request each, as without a listing.
 `sendsFewerRequestsThanThereAreUnframedRecords` used the IDs directly above a real one, which must be requested, and now uses IDs that a length byte produces.
+
+An independent reading found that the replaced test follows the fix, with the same assertions. It no longer limits the requests for low IDs.

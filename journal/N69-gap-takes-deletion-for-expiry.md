@@ -6,3 +6,5 @@
 
 A partition was cleared and reloaded with a backfill that spans `retention.ms`. The attempt at [K14b](K14b-gap-skips-create-time-backlog.md) ended the gap 10.6 s before the last lost record, and
 694 of 961 totals were wrong. That attempt is removed. A check of the checkpoint's watermark would only have narrowed the case.
+
+An independent reading found that the replaced test follows the fix. It still requires complete results after the gap, and no longer a row of the backlog.

@@ -11,3 +11,5 @@ K36's fix limited the number of waiting rows, and assumed 40 bytes for any value
 Cost: `verify` reads such records several times.
 
 The script passes after the fix.
+
+An independent reading found the replaced test as strict as before.
