@@ -102,8 +102,8 @@ final class ArrivalCheck {
         return frontier.hasPassed(offset, watermarkNanos);
     }
 
-    BoundRequest createRequest(long nowNanos) {
-        return new BoundRequest(nowNanos, getOutcomes(), earlierOutcomes.combineWith(getOutcomes()));
+    BoundRequest createRequest(long nowNanos, List<BoundRequest.EndOffsetSample> samples) {
+        return new BoundRequest(nowNanos, getOutcomes(), earlierOutcomes.combineWith(getOutcomes()), samples);
     }
 
     private BoundRequest.Outcomes getOutcomes() {

@@ -13,6 +13,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The read offset and the watermark of one source partition. */
 final class SourcePartition {
@@ -31,6 +32,7 @@ final class SourcePartition {
     private long lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
     private long endOffset;
     private boolean awaitingBound;
+    private @Nullable EndOffsetHistory endOffsetHistory;
     private List<Integer> awaitedSchemaIds = List.of();
     private OffsetRange scannedOffsets;
     private RecordCounts counts;
@@ -90,6 +92,9 @@ final class SourcePartition {
         watermark.setCatalog(catalog);
         watermark.applyAdvances(nextOffset);
         awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());
+        if (!awaitingBound) {
+            endOffsetHistory = null;
+        }
     }
 
     void setLastRejection(String detail) {
@@ -107,6 +112,19 @@ final class SourcePartition {
 
     void awaitBound() {
         awaitingBound = true;
+    }
+
+    boolean needsEndOffsetSample(long nowMillis) {
+        return endOffsetHistory != null && endOffsetHistory.isSampleDue(nowMillis);
+    }
+
+    /** Has no effect unless this partition awaits an arrival bound. */
+    void addEndOffsetSample(long sampledOffset, long nowMillis) {
+        if (endOffsetHistory != null) {
+            endOffsetHistory.addSample(sampledOffset, nowMillis);
+        } else if (awaitingBound) {
+            endOffsetHistory = new EndOffsetHistory(sampledOffset, nowMillis);
+        }
     }
 
     /** Records a fetch that began at {@code start} and whose accepted rows have at most {@code maxTimeNanos}. */
@@ -156,7 +174,11 @@ final class SourcePartition {
                 watermark.getNanos(),
                 nowMillis - monitor.getLastAdvanceMillis(),
                 monitor.computeOutcomes(counts, lastRejection),
-                awaitingBound ? watermark.getArrivalCheck().createRequest(clock.getEpochNanos()) : null,
+                endOffsetHistory != null
+                        ? watermark
+                                .getArrivalCheck()
+                                .createRequest(clock.getEpochNanos(), endOffsetHistory.listSamples(nowMillis))
+                        : null,
                 awaitedSchemaIds,
                 awaitedSchemaIds.isEmpty() ? null : scannedOffsets);
     }

@@ -19,6 +19,7 @@ import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
@@ -75,6 +76,7 @@ public final class SourceReader {
     private long catalogVersion;
     private long heldVersion = -1;
     private boolean fetching;
+    private boolean samplingEndOffsets;
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
@@ -108,7 +110,10 @@ public final class SourceReader {
                 stream.table(), host.getSettings(), task.dataflow().listTables().size());
         scope.addCloseAction(buffer::close);
         catchUpBackoff = new QuotaBackoff(host.getLog());
-        scope.schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
+        scope.schedulePeriodically(QUOTA_CHECK_MILLIS, () -> {
+            tryFetch();
+            sampleEndOffsets();
+        });
         consumer = new RecordConsumer(
                 task.getCheckpoint().position(),
                 scope,
@@ -238,6 +243,29 @@ public final class SourceReader {
                         : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
                 results -> onFetched(selected, results),
                 this::onFetchFailure);
+    }
+
+    /** Extends the {@link EndOffsetHistory} of the partitions that await a bound. The next period repeats a failed request. */
+    private void sampleEndOffsets() {
+        List<SourcePartition> due = partitions.stream()
+                .filter(partition -> partition.needsEndOffsetSample(scope.getElapsedMillis()))
+                .toList();
+        if (samplingEndOffsets || due.isEmpty()) {
+            return;
+        }
+        samplingEndOffsets = true;
+        scope.whenDone(
+                host.getLog().listAvailableOffsets(stream.table().topic()),
+                retained -> {
+                    samplingEndOffsets = false;
+                    for (SourcePartition partition : due) {
+                        OffsetRange range = retained.get(partition.getIndex());
+                        if (range != null) {
+                            partition.addEndOffsetSample(range.end(), scope.getElapsedMillis());
+                        }
+                    }
+                },
+                _ -> samplingEndOffsets = false);
     }
 
     /** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
@@ -379,6 +407,7 @@ public final class SourceReader {
                 partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
         partition.finishFetch(start, consumer.getMaxTimeNanos(), consumed);
+        partition.addEndOffsetSample(fetched.endOffset(), scope.getElapsedMillis());
         sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {
             storeEpoch(partition, fetched.lastLeaderEpoch());

@@ -319,7 +319,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
-        new FutureRecordMonitor(this, environment.log(), newTerm, planningThread).start();
+        new FutureRecordMonitor(this, environment.log(), environment.namespace(), newTerm, planningThread).start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         supervisor.startDuties(this, latency, newTerm);

@@ -108,6 +108,13 @@ public final class ArrivalRecorder {
                 new OffsetRange(waiting.nextOffset(), readers.getLast().nextOffset());
         boolean consumedElsewhere = consumed.contains(waiting.nextOffset());
         long skewNanos = Objects.requireNonNull(table.maxFutureSkewNanos());
+        int maxCount =
+                ArrivalBounds.computeMaxCount(catalog.getStream(table.name()).partitionCount());
+        List<ArrivalBound> sampled = createSampledBounds(waiting, request, endOffset, nowNanos);
+        // These bounds are not merged, so they are added only within the first quarter of the limit.
+        if (!consumedElsewhere && !sampled.isEmpty() && recorded.countBounds() < maxCount / 4) {
+            return sampled;
+        }
         if (!consumedElsewhere && canExtendLast(recorded, request, nowNanos + skewNanos)) {
             long startOffset = recorded.listLastTwo().getLast().offsets().start();
             return List.of(new ArrivalBound(partition, new OffsetRange(startOffset, endOffset), nowNanos));
@@ -115,13 +122,28 @@ public final class ArrivalRecorder {
         ArrivalBound added = consumedElsewhere
                 ? new ArrivalBound(partition, consumed, Long.MAX_VALUE)
                 : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
-        int maxCount =
-                ArrivalBounds.computeMaxCount(catalog.getStream(table.name()).partitionCount());
         return tryMergeLastTwo(recorded.listLastTwo(), request.sincePreviousBound(), nowNanos, skewNanos)
                 .map(merged -> List.of(merged, added))
                 .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition), maxCount)
                         ? List.of(added)
                         : List.of());
+    }
+
+    /** Returns a bound for each sample of {@code request}, with the time at which the {@code waiting} reader took it. */
+    private static List<ArrivalBound> createSampledBounds(
+            TaskStatus.PartitionStatus waiting, BoundRequest request, long endOffset, long nowNanos) {
+        List<ArrivalBound> bounds = new ArrayList<>();
+        long startOffset = waiting.nextOffset();
+        for (BoundRequest.EndOffsetSample sample : request.samples()) {
+            if (startOffset < sample.endOffset() && sample.endOffset() <= endOffset) {
+                bounds.add(new ArrivalBound(
+                        waiting.partition(),
+                        new OffsetRange(startOffset, sample.endOffset()),
+                        nowNanos - sample.ageNanos()));
+                startOffset = sample.endOffset();
+            }
+        }
+        return bounds;
     }
 
     /**

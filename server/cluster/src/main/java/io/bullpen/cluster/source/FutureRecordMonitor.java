@@ -4,6 +4,7 @@ import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -17,9 +18,11 @@ import io.bullpen.environment.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +39,7 @@ public final class FutureRecordMonitor {
 
     private final ClusterControl control;
     private final LogService log;
+    private final Namespace namespace;
     private final Scope term;
     private final Executor scanThread;
     private final Map<String, StreamMonitor> monitorsByTable = new HashMap<>();
@@ -43,9 +47,11 @@ public final class FutureRecordMonitor {
     /** The record at {@code futureOffset} needs a bound, and all below {@code endOffset} existed at {@code timeNanos}. */
     private record Observation(long futureOffset, long endOffset, long timeNanos) {}
 
-    public FutureRecordMonitor(ClusterControl control, LogService log, Scope term, Executor scanThread) {
+    public FutureRecordMonitor(
+            ClusterControl control, LogService log, Namespace namespace, Scope term, Executor scanThread) {
         this.control = control;
         this.log = log;
+        this.namespace = namespace;
         this.term = term;
         this.scanThread = scanThread;
     }
@@ -128,7 +134,7 @@ public final class FutureRecordMonitor {
             });
         }
 
-        /** Keeps the observations during a recovery, in which the readers cannot be held. */
+        /** Keeps the observations during a recovery, in which the readers cannot be held, and those of a partition whose scan fails. */
         private CompletableFuture<Void> recordPending() {
             Catalog catalog = control.getCatalog();
             if (pendingByPartition.isEmpty() || !isCurrent(catalog)) {
@@ -152,26 +158,32 @@ public final class FutureRecordMonitor {
                                     || dataflow.generation() == null)) {
                 return CompletableFuture.allOf();
             }
+            Set<Integer> failedPartitions = new HashSet<>();
             return log.describeTopic(stream.table().topic())
                     .thenComposeAsync(
                             found -> found.filter(topic -> !topic.logAppendTime()
                                                     && topic.id().equals(stream.topicId()))
                                             .isPresent()
-                                    ? CompletableFuture.allOf(
-                                            scanFrontiers(catalog, hasReaders).thenCompose(this::recordBounds))
+                                    ? CompletableFuture.allOf(scanFrontiers(catalog, hasReaders, failedPartitions)
+                                            .thenCompose(points -> hasReaders || !points.isEmpty()
+                                                    ? recordBounds(points)
+                                                    : CompletableFuture.completedFuture(catalog)))
                                     : CompletableFuture.allOf(),
                             term)
-                    .thenRunAsync(pendingByPartition::clear, term);
+                    .thenRunAsync(() -> pendingByPartition.keySet().retainAll(failedPartitions), term);
         }
 
-        private CompletableFuture<List<SourcePoint>> scanFrontiers(Catalog catalog, boolean hasReaders) {
+        private CompletableFuture<List<SourcePoint>> scanFrontiers(
+                Catalog catalog, boolean hasReaders, Set<Integer> failedPartitions) {
             List<SourcePoint> points = new ArrayList<>();
             CompletableFuture<?> scans = CompletableFuture.allOf();
             if (!hasReaders) {
                 for (Map.Entry<Integer, List<Observation>> pending : pendingByPartition.entrySet()) {
-                    var scan = new FrontierScan(log, scanThread, catalog, table, pending.getKey());
+                    var scan = new FrontierScan(log, scanThread, namespace, catalog, table, pending.getKey());
                     long endOffset = pending.getValue().getLast().endOffset();
-                    scans = scans.thenCompose(_ -> scan.findPoint(endOffset)).thenAccept(points::add);
+                    scans = scans.thenCompose(_ -> scan.findPoint(endOffset))
+                            .thenApply(points::add)
+                            .exceptionally(_ -> failedPartitions.add(pending.getKey()));
                 }
             }
             return scans.thenApply(_ -> points);
@@ -180,15 +192,30 @@ public final class FutureRecordMonitor {
         private CompletableFuture<Catalog> recordBounds(List<SourcePoint> scannedPoints) {
             List<NodeMessage.HoldReply> replies = new ArrayList<>();
             return control.updateCatalog(new ClusterControl.Hold.Readers(table, replies::add), (catalog, _) -> {
+                List<TaskStatus.PartitionStatus> readers = ArrivalRecorder.listHeldReaders(replies, catalog, table);
+                List<Integer> deferredPartitions = readers.stream()
+                        .filter(this::hasEarlierObservation)
+                        .map(TaskStatus.PartitionStatus::partition)
+                        .toList();
                 List<SourcePoint> points = Stream.concat(
-                                scannedPoints.stream(),
-                                ArrivalRecorder.listHeldReaders(replies, catalog, table).stream()
-                                        .map(FutureRecordMonitor::toPoint))
+                                scannedPoints.stream(), readers.stream().map(FutureRecordMonitor::toPoint))
+                        .filter(point -> !deferredPartitions.contains(point.partition()))
                         .toList();
                 List<ArrivalBound> bounds = isCurrent(catalog) ? createBounds(catalog, points) : List.of();
                 return CompletableFuture.completedFuture(
                         bounds.isEmpty() ? List.of() : List.of(new CatalogChange.AddArrivalBounds(table, bounds)));
             });
+        }
+
+        /** Returns true if {@link ArrivalRecorder} will answer {@code reader} with an earlier time than the pending ones. */
+        private boolean hasEarlierObservation(TaskStatus.PartitionStatus reader) {
+            List<Observation> pending = pendingByPartition.getOrDefault(reader.partition(), List.of());
+            long nowNanos = control.raiseToWorkerClock(term.getEpochNanos());
+            return reader.boundRequest() != null
+                    && !pending.isEmpty()
+                    && reader.boundRequest().samples().stream()
+                            .anyMatch(sample -> nowNanos - sample.ageNanos()
+                                    < pending.getFirst().timeNanos());
         }
 
         private List<ArrivalBound> createBounds(Catalog catalog, List<SourcePoint> points) {

@@ -390,6 +390,73 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
+    void boundsAFutureRecordIfTheCheckpointOffsetIsOnlyInTheArchive() {
+        startCluster("off");
+        log.enforceRetention("events", 30_000, Long.MAX_VALUE);
+        runFeed(15_500);
+        cluster.getProcess("worker").kill();
+        simulator.runFor(45_000);
+        assertThat(log.listOffsets("events")).allMatch(range -> range.start() == range.end());
+        appendFastEvent(70_000);
+        runFeed(25_000);
+
+        cluster.restartNode("worker");
+        runFeed(15_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(1);
+        assertOutputIsCurrent("totals");
+    }
+
+    @Test
+    void boundsAFutureRecordIfTheCheckpointOffsetIsLost() {
+        startCluster("off");
+        runFeed(5500);
+        cluster.getProcess("worker").kill();
+        runFeed(15_000);
+        expireEvents(100);
+        appendFastEvent(70_000);
+        runFeed(5000);
+
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(1);
+    }
+
+    /** The longer outage exceeds the number of end offsets that a reader keeps. */
+    @ParameterizedTest
+    @ValueSource(ints = {25, 300})
+    void rejectsTheFutureRecordsOfACoordinatorOutage(int outageSeconds) {
+        startCluster("off");
+        runFeed(5000);
+        cluster.getProcess("coordinator").kill();
+        for (int second = 0; second < outageSeconds; second++) {
+            appendFastEvent(70_000);
+            runFeed(1000);
+        }
+
+        cluster.restartNode("coordinator");
+        runFeed(20_000);
+
+        assertOnlyRejected(outageSeconds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker", "coordinator"})
+    void rejectsNoPunctualRecordOfACoordinatorOutageIfOneClockIsBehind(String slowNode) {
+        startCluster("off");
+        runFeed(5000);
+        cluster.getProcess("coordinator").kill();
+        cluster.getProcess(slowNode).setClockErrorMillis(-FIFTY_MINUTES);
+        appendFastEvent(70_000);
+        runFeed(90_000);
+
+        cluster.restartNode("coordinator");
+        cluster.getProcess(slowNode).setClockErrorMillis(-FIFTY_MINUTES);
+        runFeed(20_000);
+
+        assertOnlyRejected(1);
+    }
+
+    @Test
     void boundsAFutureRecordThatFollowsOneWithALaterTimestamp() {
         startClusterWithoutQuery("off");
         appendFastEvent(FIFTY_MINUTES);
