@@ -190,6 +190,13 @@ testPage("silent subscription is reported as stale", "sql", async (page) => {
   await page.locator("#failure").waitFor({ state: "hidden" });
 });
 
+testPage("subscription is reported as stale while Kafka is silent", "sql", async (page) => {
+  await page.route("**/api/log-outages", (route) => route.fulfill({ json: ["Kafka has not answered"] }));
+  await stubScriptResponse(page, [{ statementCount: 1 }, { subscription: SUBSCRIPTION }, ONE_ROW]);
+  await runScript(page, "stubbed");
+  await waitForText(page, "#failure", "Kafka has not answered");
+});
+
 testPage("filter matches whole values and kinds of records", "sql", async (page) => {
   const record = {
     table: "latest",

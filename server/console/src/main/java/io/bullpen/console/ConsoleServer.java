@@ -76,6 +76,10 @@ public final class ConsoleServer implements AutoCloseable {
         routes.get("/api/overview", status::sendOverview);
         routes.get("/api/views/{name}", status::sendView);
         routes.get("/api/relations", status::sendRelations);
+        routes.get(
+                "/api/log-outages",
+                context -> context.json(backend.control().getStatus().explainLogOutage().stream()
+                        .toList()));
         routes.get("/api/query", status::sendQuery);
         routes.get("/api/side-outputs", context -> context.json(SideOutputTail.readRecords(backend)));
 

@@ -4,6 +4,7 @@
  * <pre>
  * request --> RequestGuard --> /api/overview      RateHistory, sampled from the workers' heartbeats
  *                              /api/views/NAME    the lists of SHOW
+ *                              /api/log-outages   ClusterStatus, for the page of a running script
  *                              /api/side-outputs  SideOutputTail, from the log
  *                              /api/script-token  ScriptTokens, so that a script runs at most once
  *                              /api/sql           SqlEndpoint, through a SqlSession

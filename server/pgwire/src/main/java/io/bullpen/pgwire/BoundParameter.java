@@ -27,7 +27,11 @@ record BoundParameter(WireType type, WireType textType, String sample) {
             case TIMESTAMP -> {
                 WireType timestampType =
                         inferred.zoned() || usesTimestamptz ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
-                yield ofType(inferred.type().isDate() ? WireType.DATE : timestampType);
+                // Days begin at midnight UTC, so only a cast to timestamptz applies the offset of a date.
+                WireType textType = inferred.zoned() ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
+                yield inferred.type().isDate()
+                        ? ofType(WireType.DATE)
+                        : new BoundParameter(timestampType, textType, ParameterLiterals.createSample(timestampType));
             }
             case INTERVAL -> new BoundParameter(WireType.TEXT, WireType.TEXT, sample);
             case DECIMAL, DOUBLE -> {

@@ -3,7 +3,10 @@ package io.bullpen.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.session.value.WireType;
+import io.bullpen.sql.InferredParameter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.sql.Connection;
@@ -295,5 +298,36 @@ class PreparedStatementTest {
 
         execute("ROLLBACK");
         assertThatThrownBy(() -> execute("TRUNCATE t")).hasMessageContaining("read-only");
+    }
+
+    /** The value is what {@code setDate} sends in New York. */
+    @Test
+    void comparesADateWithMidnightUtcWithoutACast() {
+        assertThat(convertZonedClientText("2020-01-02 -05")).startsWith("TIMESTAMP '2020-01-02 00:00:00");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N89", message = "local midnight")
+    void comparesADateWithLocalMidnightWithoutACast() {
+        assertThat(convertZonedClientText("2020-01-02 +09"))
+                .as("local midnight")
+                .startsWith("TIMESTAMP '2020-01-01 15:00:00");
+    }
+
+    private static String convertZonedClientText(String text) {
+        var parameter = BoundParameter.of(
+                WireType.UNKNOWN, InferredParameter.of(SqlType.ofTimestamp(6)), /* usesTimestamptz= */ true);
+        return ParameterLiterals.convertText(parameter.textType(), text);
+    }
+
+    @Test
+    void givesNullIfTheInferredTypeOfItsParameter() throws SQLException {
+        keepsTheInferredType("SELECT 6 / NULLIF(?, 0)", "2", BigDecimal.valueOf(3));
+    }
+
+    @Test
+    void comparesAParameterExactlyBesideADoubleCandidate() throws SQLException {
+        keepsTheInferredType("SELECT IF(9007199254740993 IN (?, 1E0), 1, 0)", "9007199254740992", BigDecimal.ZERO);
+        keepsTheInferredType("SELECT IF(9007199254740993 IN (?, 1E0), 1, 0)", "9007199254740993", BigDecimal.ONE);
     }
 }

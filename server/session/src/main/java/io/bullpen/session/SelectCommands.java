@@ -25,6 +25,7 @@ import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.read.TimeAnalysis;
 import io.bullpen.session.read.TimeConditions;
+import io.bullpen.session.select.AggregateOrderCheck;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
 import io.bullpen.session.status.StatusViews;
@@ -171,6 +172,9 @@ final class SelectCommands {
         if (source.timeColumnIndex() >= 0) {
             return openPreview(catalog, query);
         }
+        CatalogLookup.findQuery(catalog, source.name())
+                .filter(_ -> !catalog.references().containsKey(source.name()))
+                .ifPresent(entry -> AggregateOrderCheck.requireOrderedGroups(query.plan(), entry.query()));
         LocalSelect select = new LocalSelect(query, catalog);
         long joinedBytes = estimateJoinedBytes(catalog, query);
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;

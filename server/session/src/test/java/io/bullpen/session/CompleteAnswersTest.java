@@ -356,6 +356,35 @@ class CompleteAnswersTest extends SessionFixture {
     }
 
     @Test
+    void keepsTheTimeOfAParameterThatALaterUseCastsToADate() {
+        var parameters = new StatementParameters(control.catalog)
+                .inferParameters(
+                        "SELECT 1 FROM trades WHERE ts >= $1 AND ts::date = $1::date AND ($2 IS NULL OR ts::date = CAST($2 AS DATE))");
+
+        assertThat(parameters)
+                .extracting(parameter -> parameter.type().isDate())
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void refusesTheLastValueOfSeveralResultKeys() throws InterruptedException {
+        execute(
+                "CREATE QUERY keyed AS SELECT symbol, ts, COUNT(*) OVER (PARTITION BY symbol ORDER BY ts) AS n FROM trades");
+        execute("CREATE QUERY unkeyed AS SELECT symbol, ts FROM trades");
+
+        for (String select : List.of("LAST_VALUE(n) FROM keyed", "FIRST_VALUE(ts) FROM keyed GROUP BY n")) {
+            assertThatThrownBy(() -> queryRows("SELECT " + select)).hasMessageContaining("only within a result key");
+        }
+        assertThat(queryRows("SELECT LAST_VALUE(n) FROM (SELECT symbol AS s, n FROM keyed) GROUP BY s"))
+                .isEmpty();
+        assertThat(queryRows("SELECT LAST_VALUE(n) FROM keyed WHERE symbol = 'A'"))
+                .containsExactly("NULL");
+        assertThat(queryRows("SELECT LAST_VALUE(symbol) FROM unkeyed")).containsExactly("NULL");
+        assertThat(queryRows("SELECT SUM(n * 1E0), STDDEV(n), MEDIAN(n), MAX(n) FROM keyed"))
+                .hasSize(1);
+    }
+
+    @Test
     void joinsAReferenceTableAtTheEventTimeOfItsLeftSide() throws InterruptedException {
         appendTrade(0, ORIGIN_MILLIS + 10_000);
         appendTrade(0, ORIGIN_MILLIS + 16_000);

@@ -1,10 +1,12 @@
 package io.bullpen.sql.binder;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.sql.InferredParameter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,8 +60,15 @@ final class Conditions {
 
     /** Builds one set lookup for the candidates that are constants of the value's type, and compares the others. */
     static Expression buildIn(Expression value, List<Expression> candidates) {
+        // Each candidate is compared by itself, so a DOUBLE among them must not round a parameter.
+        boolean needsExactParameters = (value.type().isInteger() || value.type().kind() == TypeKind.DECIMAL)
+                && candidates.stream().anyMatch(candidate -> candidate.type().kind() == TypeKind.DOUBLE);
+        Stream<Expression> resolved = candidates.stream()
+                .map(candidate -> needsExactParameters
+                        ? ParameterInference.resolvePlaceholder(candidate, InferredParameter.NUMBER)
+                        : candidate);
         List<Expression> operands = Coercions.adaptLiterals(
-                "IN", Stream.concat(Stream.of(value), candidates.stream()).toList());
+                "IN", Stream.concat(Stream.of(value), resolved).toList());
         Expression typedValue = operands.getFirst();
         Set<Expression> constants = new LinkedHashSet<>();
         List<Expression> alternatives = new ArrayList<>();

@@ -36,6 +36,12 @@ public final class ParameterInference {
     /** The parameters that are cast to a string. Their context can still require a form, such as the name of a unit. */
     private final Set<Integer> textNumbers = new HashSet<>();
 
+    /** The first use of each parameter that states no type. */
+    private final Map<Integer, Token> untypedUsesByNumber = new HashMap<>();
+
+    /** The parameters that are cast only after their first use. */
+    private final Set<Integer> laterCastNumbers = new HashSet<>();
+
     private ParameterInference() {}
 
     /** Returns an element for each of {@code $1} to {@code $n}. {@code binder} must bind a script without running it. */
@@ -48,6 +54,9 @@ public final class ParameterInference {
             ScopedValue.where(CURRENT, inference).run(() -> binder.accept(boundSql));
         } catch (QueryException _) {
             // The remaining parameters are text. Binding the real values reports the error, at its real position.
+        }
+        if (!inference.laterCastNumbers.isEmpty()) {
+            inference.widenLaterCasts(sql, parameterCount, binder);
         }
         return IntStream.rangeClosed(1, parameterCount)
                 .mapToObj(number -> inference.parametersByNumber.getOrDefault(number, InferredParameter.TEXT))
@@ -73,6 +82,34 @@ public final class ParameterInference {
         return Literals.ofString(requirement.sample());
     }
 
+    /** Binds {@code sql} again, so that a cast such as {@code $1::date} does not truncate the value of an earlier use. */
+    private void widenLaterCasts(String sql, int parameterCount, Consumer<String> binder) {
+        ParameterInference firstUses = new ParameterInference();
+        List<String> placeholders = firstUses.createLiterals(parameterCount);
+        List<String> samples = createLiterals(parameterCount);
+        try {
+            String boundSql = SqlScript.bindParameters(sql, token -> {
+                int number = SqlScript.parseParameterNumber(token);
+                boolean isFirstUse = laterCastNumbers.contains(number) && token.equals(untypedUsesByNumber.get(number));
+                return (isFirstUse ? placeholders : samples).get(number - 1);
+            });
+            ScopedValue.where(CURRENT, firstUses).run(() -> binder.accept(boundSql));
+        } catch (QueryException _) {
+            // The remaining parameters keep the types of their casts.
+        }
+        for (int number : laterCastNumbers) {
+            SqlType firstType = firstUses
+                    .parametersByNumber
+                    .getOrDefault(number, InferredParameter.TEXT)
+                    .type();
+            parametersByNumber.computeIfPresent(
+                    number,
+                    (_, cast) -> cast.zoned() || !TypeRules.areCompatible(firstType, cast.type())
+                            ? cast
+                            : InferredParameter.of(TypeRules.deriveCommonType(firstType, cast.type())));
+        }
+    }
+
     private List<String> createLiterals(int parameterCount) {
         List<String> literals = new ArrayList<>();
         for (int number = 1; number <= parameterCount; number++) {
@@ -90,12 +127,20 @@ public final class ParameterInference {
             Token token = cursor.readToken();
             if (token.kind() == Token.Kind.PARAMETER) {
                 int number = SqlScript.parseParameterNumber(token);
+                boolean isCast =
+                        cursor.peekToken().matches("::") || cursor.peekToken().matches("as");
                 InferredParameter stated = textNumbers.contains(number) ? null : readStatedType(cursor);
                 if (InferredParameter.TEXT.equals(stated)
                         && !cursor.peekToken(-2).matches("interval")) {
                     textNumbers.add(number);
                 } else if (stated != null) {
-                    parametersByNumber.putIfAbsent(number, stated);
+                    if (parametersByNumber.putIfAbsent(number, stated) == null
+                            && isCast
+                            && untypedUsesByNumber.containsKey(number)) {
+                        laterCastNumbers.add(number);
+                    }
+                } else {
+                    untypedUsesByNumber.putIfAbsent(number, token);
                 }
             }
         }

@@ -58,6 +58,7 @@ final class ScalarFunctions {
     private static Expression buildNullIf(Arguments arguments) {
         Expression isEqual =
                 Conditions.buildComparison(ScalarFunction.EQUAL, arguments.getValue(0), arguments.getValue(1));
-        return Conditions.buildCase(List.of(isEqual), List.of(Literals.NULL, arguments.getValue(0)));
+        Expression value = Coercions.adaptLiterals("NULLIF", arguments.values()).getFirst();
+        return Conditions.buildCase(List.of(isEqual), List.of(Literals.NULL, value));
     }
 }

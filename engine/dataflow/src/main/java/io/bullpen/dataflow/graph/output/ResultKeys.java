@@ -2,12 +2,14 @@ package io.bullpen.dataflow.graph.output;
 
 import io.bullpen.dataflow.graph.edge.ColumnLineage;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.planner.Planner;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The properties of a query's result key that decide its partitions. */
@@ -42,6 +44,17 @@ public final class ResultKeys {
                         .findFirst()
                         .orElse(-1),
                 output.keys().stream().map(Expression::type).toList());
+    }
+
+    /** Returns true if the results of {@code query} that are equal in {@code columnNames} have one result key. */
+    public static boolean determinesKey(StandingQuery query, Set<String> columnNames) {
+        var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
+        List<Expression> columns = IntStream.range(0, output.columns().size())
+                .filter(index ->
+                        columnNames.contains(query.plan().columns().get(index).name()))
+                .mapToObj(output.columns()::get)
+                .toList();
+        return output.keys().stream().allMatch(key -> key instanceof Literal || columns.contains(key));
     }
 
     private static List<PhysicalNode> listNodes(StandingQuery query) {

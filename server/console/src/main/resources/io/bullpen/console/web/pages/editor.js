@@ -1,4 +1,4 @@
-import { ANSWER_TIMEOUT_SECONDS, executeSql } from "../api.js";
+import { ANSWER_TIMEOUT_SECONDS, executeSql, fetchJson } from "../api.js";
 import { createCatalogPanel } from "../catalog-panel.js";
 import { createBlock, createCard, createElement } from "../dom.js";
 import { ResultView } from "../result-view.js";
@@ -120,6 +120,11 @@ export function openEditor(initialSql, pageSignal) {
     // The coordinator sends keepalives while a script runs.
     if (runningScript && performance.now() - runningScript.lastAnswerMillis > ANSWER_TIMEOUT_SECONDS * 1000) {
       throw new Error("the coordinator does not answer on the connection of the running script");
+    }
+    // The keepalives continue while a subscription waits for Kafka.
+    const [outage] = runningScript ? await fetchJson("log-outages", pageSignal) : [];
+    if (outage) {
+      throw new Error(outage);
     }
   }
 
