@@ -41,7 +41,9 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                             stopped.getOwnedOffsets(input.table(), partition)
                                     .retainBelow(offset)
                                     .ranges()));
-            changes.add(catalog.getStream(input.table()).withSideOutputs(committed));
+            changes.add(catalog.getStream(input.table())
+                    .withSideOutputs(committed)
+                    .withReadPositions(input.selectValues(recovery.readPositions())));
             new SideOutputOwnership(catalog, input.table())
                     .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
                     .ifPresent(changes::add);

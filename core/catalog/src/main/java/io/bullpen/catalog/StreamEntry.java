@@ -3,6 +3,7 @@ package io.bullpen.catalog;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
 import io.bullpen.plan.table.StreamTable;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param committedSideOutputs by partition, the offsets whose side outputs were committed by removed dataflows
  * @param marks where reading can begin with a known watermark
  * @param legacyBounds the arrival bounds of format version 2, which the constructor moves to {@code boundsByPartition}
+ * @param lastReadPositions by partition, how far removed dataflows have read, which reveals a later truncation
  */
 @Stored("StreamEntry")
 public record StreamEntry(
@@ -42,7 +44,10 @@ public record StreamEntry(
         SchemaHistory schemaHistory,
 
         @Stored(value = "requiredWatermarks", defaultJson = "[]")
-        List<RequiredWatermark> requiredWatermarks)
+        List<RequiredWatermark> requiredWatermarks,
+
+        @Stored(value = "lastReadPositions", defaultJson = "{}")
+        Map<Integer, ReadPosition> lastReadPositions)
         implements CatalogChange {
 
     public StreamEntry {
@@ -74,7 +79,8 @@ public record StreamEntry(
                 List.of(),
                 Map.of(),
                 SchemaHistory.EMPTY,
-                List.of());
+                List.of(),
+                Map.of());
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -151,6 +157,12 @@ public record StreamEntry(
         return copyWith(copy -> copy.committedSideOutputs = merged);
     }
 
+    StreamEntry withReadPositions(Map<Integer, ReadPosition> positions) {
+        Map<Integer, ReadPosition> merged = new TreeMap<>(positions);
+        lastReadPositions.forEach((partition, position) -> merged.merge(partition, position, ReadPosition::max));
+        return copyWith(copy -> copy.lastReadPositions = merged);
+    }
+
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
     StreamEntry withAdvances(List<SourcePoint> points, Collection<DataflowEntry> dataflows) {
         List<RequiredWatermark> required = dataflows.stream()
@@ -215,14 +227,20 @@ public record StreamEntry(
         return copyWith(copy -> {
             copy.advances = StreamHistory.retainHighest(movedAdvances, SourcePoint::offset);
             copy.committedSideOutputs = newSideOutputs;
-            copy.marks = marks.stream()
-                    .filter(mark -> mark.points().stream()
-                            .allMatch(point -> point.offset() <= survivingEnd.applyAsLong(point.partition())))
-                    .toList();
+            copy.marks = withoutMarksAbove(survivingEnd).marks();
             copy.boundsByPartition = bounds;
             copy.schemaHistory = schemaHistory.truncateAt(survivingEnd);
             copy.requiredWatermarks = List.of();
+            copy.lastReadPositions = Map.of();
         });
+    }
+
+    /** Removes the marks that have a point above the {@code maxOffset} of its partition. */
+    public StreamEntry withoutMarksAbove(IntToLongFunction maxOffset) {
+        return copyWith(copy -> copy.marks = marks.stream()
+                .filter(mark -> mark.points().stream()
+                        .allMatch(point -> point.offset() <= maxOffset.applyAsLong(point.partition())))
+                .toList());
     }
 
     private StreamEntry copyWith(Consumer<Copy> change) {
@@ -239,7 +257,8 @@ public record StreamEntry(
                 List.of(),
                 copy.boundsByPartition,
                 copy.schemaHistory,
-                copy.requiredWatermarks);
+                copy.requiredWatermarks,
+                copy.lastReadPositions);
     }
 
     /** The components that can change. */
@@ -253,5 +272,6 @@ public record StreamEntry(
         Map<Integer, ArrivalBounds> boundsByPartition = boundsByPartition();
         SchemaHistory schemaHistory = schemaHistory();
         List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
+        Map<Integer, ReadPosition> lastReadPositions = lastReadPositions();
     }
 }

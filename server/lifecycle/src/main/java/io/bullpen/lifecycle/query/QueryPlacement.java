@@ -17,6 +17,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.ArchivedPrefix;
 import io.bullpen.lifecycle.source.CompactedPrefix;
 import io.bullpen.lifecycle.source.LatestStart;
+import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.CatalogChangedException;
@@ -104,8 +105,8 @@ final class QueryPlacement {
             Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
         return mapStreams(stream -> {
             StreamTail tail = tails.apply(stream);
-            return context.checkSourceTopic(stream)
-                    .thenCombine(prerequisite, (topic, _) -> topic)
+            return checkSource(stream)
+                    .thenCombine(prerequisite, (checked, _) -> checked)
                     .thenCompose(_ -> context.log()
                             .listOffsets(stream.table().topic())
                             .thenComposeAsync(offsets -> scanStream(stream, tail, offsets), context.executor()));
@@ -170,8 +171,7 @@ final class QueryPlacement {
      * Each attempt pauses a dataflow and costs a catalog transaction, so it omits those reported to have passed.
      */
     private CompletableFuture<Catalog> tryJoinAny(long startNanos, Predicate<DataflowEntry> eligible) {
-        CompletableFuture<Catalog> attempt =
-                mapStreams(context::checkSourceTopic).thenApply(_ -> context.catalog());
+        CompletableFuture<Catalog> attempt = mapStreams(this::checkSource).thenApply(_ -> context.catalog());
         for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), group)) {
             if (dataflow.error() == null
                     && eligible.test(dataflow)
@@ -184,6 +184,29 @@ final class QueryPlacement {
             }
         }
         return attempt;
+    }
+
+    /**
+     * Checks the topic of {@code stream}. Without a dataflow, no reader has noticed a truncation, so this removes the marks and
+     * other history of the lost records, and makes the statement start again.
+     */
+    private CompletableFuture<StreamEntry> checkSource(StreamEntry stream) {
+        CompletableFuture<StreamEntry> checked =
+                context.checkSourceTopic(stream).thenApply(_ -> stream);
+        String table = stream.table().name();
+        Predicate<Catalog> isUnread = catalog -> stream.equals(catalog.streams().get(table))
+                && catalog.listDataflows(table).isEmpty();
+        if (stream.lastReadPositions().isEmpty() || context.control().isDryRun() || !isUnread.test(context.catalog())) {
+            return checked;
+        }
+        return checked.thenCompose(_ -> context.log().listOffsets(stream.table().topic()))
+                .thenCompose(new SourceLoss(context.log(), context.executor(), stream)::omitTruncatedHistory)
+                .thenCompose(surviving -> surviving.equals(stream)
+                        ? checked
+                        : context.control()
+                                .recordChanges(latest -> isUnread.test(latest) ? List.of(surviving) : List.of())
+                                .thenCompose(_ ->
+                                        CompletableFuture.<StreamEntry>failedFuture(new CatalogChangedException())));
     }
 
     private Optional<DataflowEntry> findPrimary() {

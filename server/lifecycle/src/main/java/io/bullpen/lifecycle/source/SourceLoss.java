@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,30 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                     .thenAccept(endOffset -> ends.set(index, endOffset));
         }
         return search.thenApply(_ -> ends).whenComplete((_, _) -> reader.close());
+    }
+
+    /**
+     * Returns {@code stream}, which has no dataflow, without the history of records that were truncated after they were read. It
+     * then omits the marks of all retained records, because the epochs of a restored broker do not show which were replaced.
+     */
+    public CompletableFuture<StreamEntry> omitTruncatedHistory(List<OffsetRange> retained) {
+        return checkTruncated(stream.lastReadPositions(), retained)
+                .thenCompose(truncated -> truncated
+                        ? findSurvivingEnds(stream.lastReadPositions(), retained)
+                                .thenApply(ends -> stream.truncateAt(ends::get, retained, selectSideOutputsBelow(ends))
+                                        .withoutMarksAbove(partition ->
+                                                retained.get(partition).start()))
+                        : CompletableFuture.completedFuture(stream));
+    }
+
+    private Map<Integer, List<OffsetRange>> selectSideOutputsBelow(List<Long> endOffsets) {
+        Map<Integer, List<OffsetRange>> selected = new TreeMap<>(stream.committedSideOutputs());
+        selected.replaceAll((partition, ranges) -> ranges.stream()
+                .map(range -> new OffsetRange(
+                        range.start(), Math.clamp(endOffsets.get(partition), range.start(), range.end())))
+                .filter(range -> range.start() < range.end())
+                .toList());
+        return selected;
     }
 
     /** Finds by binary search the first offset from {@code startOffset} on whose record has an epoch above {@code leaderEpoch}. */

@@ -13,6 +13,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.source.ArchivedPrefix;
+import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
@@ -113,8 +114,13 @@ final class RangeSeek {
                 && addSaturated(recentOffsets.findArrivalNanos(stream, partition, offset), skewNanos) < startNanos;
     }
 
-    private List<ReplayMark> listMarks(ClusterStatus status) {
+    private List<ReplayMark> listMarks(ClusterStatus status) throws InterruptedException {
         String table = input.table().name();
+        if (input.catalog().listDataflows(table).isEmpty() && !stream.marks().isEmpty()) {
+            var loss = new SourceLoss(input.topic().log(), Thread::startVirtualThread, stream);
+            return Topic.awaitResponse(loss.omitTruncatedHistory(input.topic().offsets()))
+                    .marks();
+        }
         return Stream.concat(
                         stream.marks().stream(),
                         input.catalog().listDataflows(table).stream()
