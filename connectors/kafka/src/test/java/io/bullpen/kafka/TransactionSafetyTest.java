@@ -337,6 +337,29 @@ class TransactionSafetyTest {
     }
 
     @Test
+    void reportsASplitTransactionWhoseResultsExceededRetentionBytes() throws Exception {
+        LogPartition result = abortSplitBetweenTopics(/* isResultCommitted= */ false);
+        setConfiguration(ConfigResource.Type.TOPIC, resultTopic, "retention.bytes", "1000000");
+        deleteAllRecords(result);
+        assertThat(fenceKeyedWriter(name).unverifiedTopics()).containsExactly(resultTopic);
+    }
+
+    @Test
+    void reportsNoTopicWhoseRetainedRecordsAllPrecedeTheTransaction() throws Exception {
+        LogPartition result = cluster.createPartition(resultTopic);
+        setConfiguration(ConfigResource.Type.TOPIC, resultTopic, "retention.bytes", "1000000");
+        writeChunks(List.of(encodeValues(result, List.of("removed", "retained"))));
+        commitAndAwaitMarkers();
+        cluster.readValues(result);
+        cluster.log.deleteRecords(result, 1).join();
+        // This exceeds the clock skew that the fencer allows between brokers.
+        Utils.sleep(5100);
+        writeValue("aborted");
+        abortTransaction();
+        assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE);
+    }
+
+    @Test
     @ExpectedFailure(bug = "K6", message = "records of the split transaction")
     void completesASplitTransactionWhoseResultsHaveExpired() throws Exception {
         LogPartition result = abortSplitBetweenTopics(/* isResultCommitted= */ false);
@@ -395,6 +418,16 @@ class TransactionSafetyTest {
         }
         fenceWriter();
         assertValues(committed ? new String[] {"first"} : new String[0]);
+    }
+
+    @Test
+    void abortsATransactionThatHangsInTwoTopics() {
+        List<LogPartition> results =
+                List.of(cluster.createPartition(resultTopic), cluster.createPartition(name + "-second"));
+        writeValue("aborted");
+        results.forEach(partition -> writeWithoutMarker(partition, "aborted"));
+        cluster.log.fenceWriters(List.of(name), List.of(name, resultTopic, name + "-second")).join();
+        assertThat(results).map(cluster::readValues).containsOnly(List.of());
     }
 
     @Test
@@ -493,6 +526,10 @@ class TransactionSafetyTest {
     private static void expireRecords(LogPartition partition) throws Exception {
         cluster.readValues(partition);
         setConfiguration(ConfigResource.Type.TOPIC, partition.topic(), "retention.ms", "1");
+        deleteAllRecords(partition);
+    }
+
+    private static void deleteAllRecords(LogPartition partition) {
         cluster.log
                 .deleteRecords(
                         partition,

@@ -91,14 +91,17 @@ final class TailFinder {
         Map<LogPartition, Long> writtenOffsets = OffsetLister.listOffsets(
                 session, List.copyOf(ranges.keySet()), writtenMillis - MAX_BROKER_CLOCK_SKEW_MILLIS);
         return ranges.entrySet().stream()
-                .filter(entry -> writtenOffsets.getOrDefault(entry.getKey(), -1L)
-                        <= entry.getValue().start())
+                .filter(entry -> {
+                    // Retention removes a prefix, so one earlier record shows that it has removed none of that time.
+                    long offset = writtenOffsets.getOrDefault(entry.getKey(), -1L);
+                    return (offset < 0 ? entry.getValue().end() : offset) <= entry.getValue().start();
+                })
                 .map(entry -> entry.getKey().topic())
                 .distinct()
                 .filter(topic -> new TopicClient(session, topic)
                         .describeTopic()
                         .filter(description ->
-                                description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis)
+                                description.retentionBytes() >= 0 || (description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis))
                         .isPresent())
                 .toList();
     }
