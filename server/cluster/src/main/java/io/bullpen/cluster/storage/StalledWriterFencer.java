@@ -6,9 +6,13 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +28,7 @@ public final class StalledWriterFencer {
     private final LogService log;
     private final String positionTopic;
     private final Scope term;
-    private final Set<QueryFailure> fencedFailures = new HashSet<>();
+    private final Set<List<String>> fencedWriterIds = new HashSet<>();
 
     public StalledWriterFencer(ClusterControl control, LogService log, Namespace namespace, Scope term) {
         positionTopic = namespace.getPositionPartition().topic();
@@ -35,30 +39,33 @@ public final class StalledWriterFencer {
 
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, () -> {
-            List<QueryFailure> failures = control.getCatalog().failures();
-            fencedFailures.retainAll(failures);
-            // Failures can share writers, which must not be fenced concurrently.
+            // The failures of one generation have equal lists of writers.
+            Map<List<String>, List<String>> topicsByWriterIds = control.getCatalog().failures().stream()
+                    .collect(Collectors.groupingBy(QueryFailure::stalledWriterIds, LinkedHashMap::new,
+                            Collectors.mapping(QueryFailure::topic, Collectors.toList())));
+            fencedWriterIds.retainAll(topicsByWriterIds.keySet());
             CompletableFuture<Void> done = CompletableFuture.allOf();
-            for (QueryFailure failure : failures) {
-                if (!failure.stalledWriterIds().isEmpty() && !fencedFailures.contains(failure)) {
-                    done = done.thenCompose(_ -> fenceWriters(failure));
+            for (var entry : topicsByWriterIds.entrySet()) {
+                if (!entry.getKey().isEmpty() && !fencedWriterIds.contains(entry.getKey())) {
+                    done = done.thenCompose(_ -> fenceWriters(entry.getKey(), entry.getValue()));
                 }
             }
             return done;
         });
     }
 
-    private CompletableFuture<Void> fenceWriters(QueryFailure failure) {
-        return log.fenceWriters(failure.stalledWriterIds(), List.of(positionTopic, failure.topic()))
+    /** Fencing erases the record of an abort, so a later call would commit what hangs in a topic outside {@code topics}. */
+    private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
+        return log.fenceWriters(writerIds, Stream.concat(Stream.of(positionTopic), topics.stream()).toList())
                 .thenAcceptAsync(
                         unavailableTopics -> {
                             if (unavailableTopics.isEmpty()) {
-                                fencedFailures.add(failure);
+                                fencedWriterIds.add(writerIds);
                             }
                         },
                         term)
                 .exceptionally(error -> {
-                    LOGGER.info("Cannot end the transactions in topic {} yet: {}", failure.topic(), error.getMessage());
+                    LOGGER.info("Cannot end the transactions in topics {} yet: {}", topics, error.getMessage());
                     return null;
                 });
     }
