@@ -426,7 +426,9 @@ class TransactionSafetyTest {
                 List.of(cluster.createPartition(resultTopic), cluster.createPartition(name + "-second"));
         writeValue("aborted");
         results.forEach(partition -> writeWithoutMarker(partition, "aborted"));
-        cluster.log.fenceWriters(List.of(name), List.of(name, resultTopic, name + "-second")).join();
+        cluster.log
+                .fenceWriters(List.of(name), List.of(name, resultTopic, name + "-second"))
+                .join();
         assertThat(results).map(cluster::readValues).containsOnly(List.of());
     }
 

@@ -67,8 +67,11 @@ final class CatalogBuilder {
             }
             case SourceGap gap -> gaps.add(gap);
             case QueryFailure failure -> {
-                failures.replaceAll(earlier -> earlier.markReported().equals(failure) ? failure : earlier);
-                if (!failure.reported() || !failures.contains(failure)) {
+                failures.replaceAll(earlier -> earlier.markReported().equals(failure)
+                                || earlier.markTopicDeleted().equals(failure)
+                        ? failure
+                        : earlier);
+                if (!(failure.reported() || failure.topicDeleted()) || !failures.contains(failure)) {
                     failures.add(failure);
                 }
             }

@@ -49,6 +49,43 @@ public record QueryFailure(
         List<String> stalledWriterIds)
         implements CatalogChange {
 
+    /** Describes the deletion of a topic in which the suspended {@code writer} had committed all of its output. */
+    public static QueryFailure ofDeletedTopic(QueryEntry writer, int lastVersionId) {
+        return new QueryFailure(
+                writer.topic(),
+                formatDeletionReason(writer.topic()),
+                writer.endNanos(),
+                lastVersionId,
+                /* topicDeleted= */ true,
+                Collections.nCopies(
+                        writer.query().partitionCount() - StandingQuery.ERROR_OUTPUT,
+                        Position.atTime(writer.endNanos())),
+                QueryEntry.NO_END,
+                Collections.emptySortedMap(),
+                /* reported= */ false,
+                /* followsDrop= */ false,
+                /* stalledWriterIds= */ List.of());
+    }
+
+    public static String formatDeletionReason(String topic) {
+        return "its topic %s was deleted".formatted(topic);
+    }
+
+    public QueryFailure markTopicDeleted() {
+        return new QueryFailure(
+                topic,
+                reason,
+                startNanos,
+                lastVersionId,
+                /* topicDeleted= */ true,
+                positions,
+                plannedEndNanos,
+                intermediateEnds,
+                reported,
+                followsDrop,
+                stalledWriterIds);
+    }
+
     public QueryFailure markReported() {
         return new QueryFailure(
                 topic,

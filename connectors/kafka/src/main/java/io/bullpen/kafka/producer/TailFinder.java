@@ -94,14 +94,15 @@ final class TailFinder {
                 .filter(entry -> {
                     // Retention removes a prefix, so one earlier record shows that it has removed none of that time.
                     long offset = writtenOffsets.getOrDefault(entry.getKey(), -1L);
-                    return (offset < 0 ? entry.getValue().end() : offset) <= entry.getValue().start();
+                    return (offset < 0 ? entry.getValue().end() : offset)
+                            <= entry.getValue().start();
                 })
                 .map(entry -> entry.getKey().topic())
                 .distinct()
                 .filter(topic -> new TopicClient(session, topic)
                         .describeTopic()
-                        .filter(description ->
-                                description.retentionBytes() >= 0 || (description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis))
+                        .filter(description -> description.retentionBytes() >= 0
+                                || (description.retentionMillis() >= 0 && description.retentionMillis() < ageMillis))
                         .isPresent())
                 .toList();
     }

@@ -41,7 +41,9 @@ public final class StalledWriterFencer {
         term.repeatWithDelay(POLL_MILLIS, () -> {
             // The failures of one generation have equal lists of writers.
             Map<List<String>, List<String>> topicsByWriterIds = control.getCatalog().failures().stream()
-                    .collect(Collectors.groupingBy(QueryFailure::stalledWriterIds, LinkedHashMap::new,
+                    .collect(Collectors.groupingBy(
+                            QueryFailure::stalledWriterIds,
+                            LinkedHashMap::new,
                             Collectors.mapping(QueryFailure::topic, Collectors.toList())));
             fencedWriterIds.retainAll(topicsByWriterIds.keySet());
             CompletableFuture<Void> done = CompletableFuture.allOf();
@@ -56,7 +58,9 @@ public final class StalledWriterFencer {
 
     /** Fencing erases the record of an abort, so a later call would commit what hangs in a topic outside {@code topics}. */
     private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
-        return log.fenceWriters(writerIds, Stream.concat(Stream.of(positionTopic), topics.stream()).toList())
+        return log.fenceWriters(
+                        writerIds,
+                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList())
                 .thenAcceptAsync(
                         unavailableTopics -> {
                             if (unavailableTopics.isEmpty()) {

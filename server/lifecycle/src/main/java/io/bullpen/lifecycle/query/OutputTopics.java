@@ -4,6 +4,8 @@ import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
@@ -12,6 +14,7 @@ import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.Statement;
@@ -57,7 +60,36 @@ public final class OutputTopics {
                 .describeTopic(entry.topic())
                 .thenCompose(existing -> existing.isPresent()
                         ? CompletableFuture.allOf()
-                        : createTopic(context, entry.topic(), entry.query().partitionCount(), configuration));
+                        : recordDeletion(context, entry)
+                                .thenCompose(_ -> createTopic(
+                                        context, entry.topic(), entry.query().partitionCount(), configuration)));
+    }
+
+    /**
+     * No writer notices a deletion while its query is suspended. The record precedes the new topic, which would hide the
+     * deletion, and restarts the statement.
+     */
+    private static CompletableFuture<Void> recordDeletion(ChangeContext context, QueryEntry entry) {
+        QueryLineage lineage = QueryLineage.of(context.catalog(), entry);
+        QueryEntry writer = lineage.getLastWriter();
+        int lastVersionId = lineage.versions().getLast().query().id();
+        Optional<QueryFailure> unresolved = context.catalog()
+                .findFailure(entry.topic())
+                .filter(failure ->
+                        failure.lastVersionId() >= lastVersionId || writer.endNanos() < failure.computeEndNanos());
+        if (context.control().isDryRun()
+                || unresolved.filter(QueryFailure::topicDeleted).isPresent()) {
+            return CompletableFuture.allOf();
+        }
+        if (unresolved.isEmpty()) {
+            new StoppedWriters(context, lineage).checkOutputCommitted();
+        }
+        QueryFailure deletion = unresolved
+                .map(QueryFailure::markTopicDeleted)
+                .orElseGet(() -> QueryFailure.ofDeletedTopic(writer, lastVersionId));
+        return context.recordChanges(List.of(deletion)).thenAccept(_ -> {
+            throw new CatalogChangedException();
+        });
     }
 
     /** All side outputs have one retention, which Kafka stores as that of the error topic. */

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Futures;
@@ -37,7 +38,7 @@ record QueryIsolation(LogService log, Namespace namespace) {
         boolean checksTopics = failures.stream().anyMatch(failure -> failure.topic() != null);
         return listDeletedTopics(checksTopics ? entries : List.of()).thenCompose(deletedTopics -> {
             Map<String, String> reasonsByTopic = findReasons(entries, failures);
-            deletedTopics.forEach(topic -> reasonsByTopic.put(topic, "its topic %s was deleted".formatted(topic)));
+            deletedTopics.forEach(topic -> reasonsByTopic.put(topic, QueryFailure.formatDeletionReason(topic)));
             Set<String> exhaustedTopics = findReasons(
                             entries,
                             failures.stream()

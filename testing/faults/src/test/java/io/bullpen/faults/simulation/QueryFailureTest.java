@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.StandingQuery;
@@ -165,6 +170,39 @@ class QueryFailureTest extends ClusterFixture {
         simulator.runFor(3000);
         assertThat(countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
         assertOutputEqualsReference();
+    }
+
+    /** The first fencing erases the outcome of the transaction, so it must cover both topics. */
+    @Test
+    void repairsAllTopicsOfAStalledWriterInOneFencing() {
+        List<String> topics = List.of(TOPIC, "bullpen.results.totals");
+        execute("ALTER TABLE events SET ('parallelism' = '1')");
+        runFeed(20_000);
+        topics.forEach(topic -> log.setWritable(topic, false));
+        runFeed(10_000);
+        topics.forEach(topic -> log.setWritable(topic, true));
+        assertThat(getCatalog().failures()).map(QueryFailure::topic).containsExactlyInAnyOrderElementsOf(topics);
+        List<Integer> expectedCounts =
+                topics.stream().map(topic -> countRecords(topic) + 1).toList();
+        ByteWriter records = new ByteWriter();
+        EncodedRecords.appendRecord(records, null, ByteSlice.EMPTY);
+        var writer =
+                simulator.awaitResult(log.connect(cluster.getProcess("worker")).openWriter("stalled"));
+        log.splitNextTransaction();
+        var _ = writer.commit(topics.stream()
+                .map(topic -> new RecordChunk(new LogPartition(topic, 0), records.toSlice()))
+                .toList());
+        simulator.runFor(1000);
+        assertThat(topics).map(this::countRecords).isNotEqualTo(expectedCounts);
+
+        recordAfterDelay(getCatalog().failures().stream()
+                .<CatalogChange>map(failure -> failure.withStalledWriters(List.of("stalled")))
+                .toList());
+        // The queries resume, and must add no rows.
+        topics.forEach(topic -> log.setWritable(topic, false));
+        simulator.runFor(10_000);
+
+        assertThat(topics).map(this::countRecords).isEqualTo(expectedCounts);
     }
 
     /** The feed has 20 events per second, and {@code totals} has a row for each. */
@@ -428,6 +466,19 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(deletedCount + countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER QUERY sums RESUME",
+                "ALTER QUERY sums RESUME WITH ('start' = 'latest')",
+                "CREATE OR REPLACE QUERY sums AS " + TOTALS
+            })
+    void recordsATopicDeletionAfterTheFailure(String statement) {
+        failWithPartialOutput();
+        log.setWritable(TOPIC, true);
+        assertContinuesAfterDeletion(statement);
+    }
+
     @Test
     void refusesADropUntilEveryPartitionIsComplete() {
         failWithPartialOutput();
@@ -635,6 +686,17 @@ class QueryFailureTest extends ClusterFixture {
         cluster.getProcess("worker").delayCommits("", 0);
         assertFailsAlone("sums", "denies writes");
         assertThat(countMarkerRows()).isLessThan(MARKER_COUNT);
+    }
+
+    private void assertContinuesAfterDeletion(String statement) {
+        log.deleteTopic(TOPIC);
+        executeAfterCompletion(statement);
+        runFeed(10_000);
+
+        assertOutputIsCurrent("sums");
+        assertOutputEqualsReference();
+        assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
+        assertThat(getCatalog().failures()).isNotEmpty().allMatch(QueryFailure::topicDeleted);
     }
 
     private void failAfterDrop() {

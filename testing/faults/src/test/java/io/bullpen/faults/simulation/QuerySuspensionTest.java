@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.log.LogPartition;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a query that is suspended and resumed with the query {@code expected}, which runs without a limit. */
@@ -48,6 +50,25 @@ class QuerySuspensionTest extends ClusterFixture {
         assertThat(getProgress("actual").formatState()).isNotEqualTo("suspended");
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertThat(log.listOffsets(stateTopic)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void recordsATopicDeletionDuringTheSuspension(boolean hasWindows, boolean isReplaced) {
+        String sql = hasWindows ? BARS : TOTALS;
+        execute("CREATE QUERY expected AS " + (isReplaced ? TOTALS : sql));
+        suspendQuery(sql);
+        int deletedCount = countRecords("bullpen.results.actual");
+        log.deleteTopic("bullpen.results.actual");
+
+        execute(isReplaced ? "CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 GB') AS " + TOTALS : RESUME);
+        runFeed(25_000);
+
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.actual"))
+                .isPositive()
+                .isEqualTo(countRecords("bullpen.results.expected") - deletedCount);
+        assertThat(getCatalog().failures()).singleElement().matches(QueryFailure::topicDeleted);
     }
 
     @Test
