@@ -1,5 +1,8 @@
 package io.bullpen.kafka.client;
 
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.metrics.stats.Rate;
+import org.apache.kafka.common.metrics.MetricConfig;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -35,6 +38,12 @@ public final class FetchClient {
     /** Bounds the loss of throughput if a delay does not depend on the size. */
     private static final int MIN_SLOW_RESPONSE_BYTES = 256 << 10;
 
+    /** Under a fetch quota, a response has at most the bytes that this client receives in this time on average. */
+    private static final double THROTTLED_RESPONSE_SECONDS = 0.25;
+
+    private static final MetricConfig RATE_WINDOW = new MetricConfig().samples(3).timeWindow(10, TimeUnit.SECONDS);
+
+    private final Rate receivedByteRate = new Rate();
     private final BrokerSession session;
     private final long maxThrottleMillis;
 
@@ -85,6 +94,9 @@ public final class FetchClient {
         if (atEndOfLog) {
             session.getClient().awaitRequestQuota();
         }
+        if (session.getClient().isFetchQuotaExceeded()) {
+            limitResponseToReceivedRate();
+        }
         long startMillis = getUnthrottledMillis();
         while (!pending.isEmpty()) {
             // The client delays a request until the throttle time of its connection has passed.
@@ -102,8 +114,10 @@ public final class FetchClient {
             }
         }
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
+        long receivedBytes = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum();
+        receivedByteRate.record(RATE_WINDOW, (double) receivedBytes, MonotonicTime.INSTANCE.milliseconds());
         limitTransferTime(
-                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() / Math.max(1, requests.size()),
+                receivedBytes / Math.max(1, requests.size()),
                 getUnthrottledMillis() - startMillis);
         int partitionMaxBytes = requests.values().stream()
                 .flatMap(request -> request.topics().stream())
@@ -114,8 +128,7 @@ public final class FetchClient {
         atEndOfLog =
                 answers.values().stream().allMatch(answer -> FetchResponse.recordsSize(answer) < partitionMaxBytes / 2);
         lastResponseSmall =
-                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum()
-                        < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
+receivedBytes < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
     }
 
@@ -134,6 +147,15 @@ public final class FetchClient {
             throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
         }
         return FetchResponse.recordsOrFail(answer);
+    }
+
+    /**
+     * A broker fills a response from its first partition. A large response therefore spends many seconds of the quota on one
+     * partition, while the others hold the watermark. If it is refused, the delay grows with its size.
+     */
+    private void limitResponseToReceivedRate() {
+        double bytesPerSecond = receivedByteRate.measure(RATE_WINDOW, MonotonicTime.INSTANCE.milliseconds());
+        maxResponseBytes = Math.clamp((long) (bytesPerSecond * THROTTLED_RESPONSE_SECONDS), MIN_RESPONSE_BYTES, maxResponseBytes);
     }
 
     private void limitTransferTime(long responseBytes, long durationMillis) {
