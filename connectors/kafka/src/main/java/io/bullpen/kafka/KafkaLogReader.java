@@ -75,6 +75,10 @@ final class KafkaLogReader implements LogReader {
         client = new FetchClient(session, maxThrottleMillis);
     }
 
+    void disableFetchBackoff() {
+        session.getClient().disableFetchBackoff();
+    }
+
     @Override
     public CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis) {
         List<PartitionFetch> fetches = List.copyOf(requests);

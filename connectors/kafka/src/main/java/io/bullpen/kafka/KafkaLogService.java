@@ -336,9 +336,20 @@ public final class KafkaLogService implements LogService {
 
     @Override
     public LogReader openReader(long maxThrottleMillis) {
+        return createReader(maxThrottleMillis);
+    }
+
+    private KafkaLogReader createReader(long maxThrottleMillis) {
         ReceiveArena arena = new ReceiveArena();
         return new KafkaLogReader(
                 openSession(arena), arena, new ReadReplicas(configuration.originals()), maxThrottleMillis);
+    }
+
+    @Override
+    public LogReader openPriorityReader() {
+        KafkaLogReader reader = createReader(Long.MAX_VALUE);
+        reader.disableFetchBackoff();
+        return reader;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
@@ -74,6 +75,24 @@ class QuotaTest {
     }
 
     @Test
+    void exemptsAPriorityReaderFromTheRequestBackoff() throws Exception {
+        LogPartition partition = cluster.createPartition("expiring");
+        List<PartitionFetch> fetches = List.of(new PartitionFetch(partition, null, 0, 1 << 20));
+        try (var log = openThrottledService("request_percentage", 0.001);
+                LogReader reader = log.openPriorityReader()) {
+            // Three delays of 1 s raise the backoff to its maximum of 16 s.
+            for (int index = 0; index < 3; index++) {
+                log.listOffsets("expiring").join();
+            }
+            setQuota("request_percentage0.001", "request_percentage", 1000);
+            reader.fetch(fetches, 0).join();
+
+            assertThat(log.isRequestQuotaExceeded()).isTrue();
+            assertThat(reader.fetch(fetches, 0)).succeedsWithin(Duration.ofSeconds(5));
+        }
+    }
+
+    @Test
     void writesOnceAndRaisesItsTransactionTimeoutWhileThrottled() throws Exception {
         LogPartition partition = cluster.createPartition("written");
         List<String> expected = new ArrayList<>();
@@ -137,6 +156,11 @@ class QuotaTest {
 
     private static KafkaLogService openThrottledService(String quota, double limit) throws Exception {
         String clientId = quota + limit;
+        setQuota(clientId, quota, limit);
+        return cluster.openService(Map.of("client.id", clientId, "compression.type", "none"));
+    }
+
+    private static void setQuota(String clientId, String quota, double limit) throws Exception {
         try (var admin = cluster.openAdmin()) {
             var entity = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
             admin.alterClientQuotas(List.of(
@@ -145,6 +169,5 @@ class QuotaTest {
                     .get();
         }
         cluster.awaitMetadata();
-        return cluster.openService(Map.of("client.id", clientId, "compression.type", "none"));
     }
 }

@@ -53,6 +53,7 @@ public final class BrokerClient implements AutoCloseable {
     private int timeoutDoublingCount;
     private long connectionCount;
     private volatile boolean cancelled;
+    private boolean fetchBackoffEnabled = true;
 
     public BrokerClient(AdminClientConfig configuration, BrokerHealth health, MemoryPool responseMemory) {
         this.health = health;
@@ -164,12 +165,17 @@ public final class BrokerClient implements AutoCloseable {
         sleepUnlessCancelled(throttle.getWriteDelayMillis());
     }
 
+    /** Makes fetches wait only for the delay that a broker imposes. Call it before the first operation. */
+    public void disableFetchBackoff() {
+        fetchBackoffEnabled = false;
+    }
+
     /** Waits before a fetch, as if a quota had delayed it, for as long as the process backs off from a request quota. */
     void awaitRequestQuota() {
         // Without jitter, one reader could always arrive just after the others have used the quota.
         int backoffMillis = (int)
                 (health.getFetchBackoffMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
-        if (backoffMillis > 0) {
+        if (fetchBackoffEnabled && backoffMillis > 0) {
             throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
             sleepUnlessCancelled(backoffMillis);
         }

@@ -74,6 +74,11 @@ public interface LogService extends AutoCloseable {
     /** Returns a reader whose fetches fail once quotas have delayed them by more than {@code maxThrottleMillis} in all. */
     LogReader openReader(long maxThrottleMillis);
 
+    /** Returns a reader for records that are about to expire. It does not back off from a request quota, as other readers do. */
+    default LogReader openPriorityReader() {
+        return openReader();
+    }
+
     /** Returns true if a byte quota has recently delayed a fetch of any reader of this service. */
     boolean isFetchQuotaExceeded();
 

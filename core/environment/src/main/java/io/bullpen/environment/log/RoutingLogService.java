@@ -83,7 +83,12 @@ public final class RoutingLogService implements LogService {
     /** Returns a reader. A fetch that reads a remote topic must read no other topic. */
     @Override
     public LogReader openReader(long maxThrottleMillis) {
-        return new RoutingReader(maxThrottleMillis);
+        return new RoutingReader(log -> log.openReader(maxThrottleMillis));
+    }
+
+    @Override
+    public LogReader openPriorityReader() {
+        return new RoutingReader(LogService::openPriorityReader);
     }
 
     @Override
@@ -147,11 +152,11 @@ public final class RoutingLogService implements LogService {
 
     private final class RoutingReader implements LogReader {
         private final Map<LogService, LogReader> readers = new LinkedHashMap<>();
-        private final long maxThrottleMillis;
+        private final Function<LogService, LogReader> readerFactory;
         private boolean closed;
 
-        RoutingReader(long maxThrottleMillis) {
-            this.maxThrottleMillis = maxThrottleMillis;
+        RoutingReader(Function<LogService, LogReader> readerFactory) {
+            this.readerFactory = readerFactory;
         }
 
         @Override
@@ -180,7 +185,7 @@ public final class RoutingLogService implements LogService {
             return closed
                     ? CompletableFuture.failedFuture(
                             new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))
-                    : readers.computeIfAbsent(log, _ -> log.openReader(maxThrottleMillis))
+                    : readers.computeIfAbsent(log, readerFactory)
                             .fetch(requests, maxWaitMillis);
         }
 

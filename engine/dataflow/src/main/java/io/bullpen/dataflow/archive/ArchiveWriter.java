@@ -149,7 +149,7 @@ public final class ArchiveWriter implements AutoCloseable {
     }
 
     private CompletableFuture<ArchiveWriter> readSummary() {
-        LogReader reader = log.openReader();
+        LogReader reader = log.openPriorityReader();
         return ArchiveSummary.readSummary(log, reader, topic)
                 .whenComplete((_, _) -> reader.close())
                 .thenApply(stored -> {

@@ -255,7 +255,7 @@ public final class SourceArchiver {
                 return CompletableFuture.completedFuture(false);
             }
             if (reader == null) {
-                reader = log.openReader();
+                reader = log.openPriorityReader();
                 archive.scope.addCloseAction(reader::close);
             }
             LogReader source = reader;
