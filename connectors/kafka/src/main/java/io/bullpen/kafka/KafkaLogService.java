@@ -1,5 +1,8 @@
 package io.bullpen.kafka;
 
+import io.bullpen.kafka.batch.BatchCursor;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogAppender;
@@ -312,6 +315,11 @@ public final class KafkaLogService implements LogService {
             new CommitWaiter(session).awaitCommits(transactionalIds);
             return transactionalIds;
         }));
+    }
+
+    @Override
+    public RecordCursor openEncodedBatch(ByteSlice bytes) {
+        return BatchCursor.openEncodedBatch(bytes);
     }
 
     @Override

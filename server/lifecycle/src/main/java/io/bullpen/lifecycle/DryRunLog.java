@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle;
 
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -108,6 +110,11 @@ final class DryRunLog implements LogService {
     @Override
     public RegistryTransport getRegistryTransport() {
         return RegistryClient.withoutRegistration(log.getRegistryTransport());
+    }
+
+    @Override
+    public RecordCursor openEncodedBatch(ByteSlice bytes) {
+        return log.openEncodedBatch(bytes);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.environment.log.LogException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
@@ -26,6 +30,7 @@ public final class BatchCursor implements RecordCursor {
     private long baseOffset;
     private long baseTimestampMillis;
     private boolean logAppendTime;
+    private @Nullable DefaultRecordBatch oversizedBatch;
 
     /** The index of the current record in {@link #records}. */
     private int current;
@@ -36,6 +41,25 @@ public final class BatchCursor implements RecordCursor {
         this.startOffset = startOffset;
         this.decompressor = decompressor;
         records = new ParsedRecords(batches.isEmpty() ? 0 : RecordValues.CAPACITY);
+    }
+
+    /** Reads the {@code bytes} of an {@link EncodedBatch}. */
+    public static BatchCursor openEncodedBatch(ByteSlice bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()).slice();
+        int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+        var batch = new IncomingBatch(
+                (DefaultRecordBatch) MemoryRecords.readableRecords(buffer).firstBatch(),
+                new ByteSlice(bytes.array(), bytes.offset() + headerBytes, bytes.length() - headerBytes));
+        return new BatchCursor(List.of(batch), 0, new BatchDecompressor());
+    }
+
+    @Override
+    public Optional<EncodedBatch> findOversizedBatch() {
+        return Optional.ofNullable(oversizedBatch).map(batch -> {
+            ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+            batch.writeTo(bytes);
+            return new EncodedBatch(batch.nextOffset(), new ByteSlice(bytes.array(), 0, bytes.capacity()));
+        });
     }
 
     @Override
@@ -161,6 +185,11 @@ public final class BatchCursor implements RecordCursor {
         baseOffset = header.baseOffset();
         logAppendTime = header.timestampType() == TimestampType.LOG_APPEND_TIME;
         baseTimestampMillis = logAppendTime ? header.maxTimestamp() : header.baseTimestamp();
-        records.openBatch(decompressor.decompressRecords(batch));
+        try {
+            records.openBatch(decompressor.decompressRecords(batch));
+        } catch (LogException refusal) {
+            oversizedBatch = header;
+            throw refusal;
+        }
     }
 }

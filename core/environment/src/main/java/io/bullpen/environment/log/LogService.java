@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import io.bullpen.data.ByteSlice;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +78,11 @@ public interface LogService extends AutoCloseable {
     /** Returns a reader for records that are about to expire. It does not back off from a request quota, as other readers do. */
     default LogReader openPriorityReader() {
         return openReader();
+    }
+
+    /** Returns the records of {@code bytes}, which come from {@link RecordCursor#findOversizedBatch} in any process. */
+    default RecordCursor openEncodedBatch(ByteSlice bytes) {
+        throw new UnsupportedOperationException("this log has no compressed batches");
     }
 
     /** Returns true if a byte quota has recently delayed a fetch of any reader of this service. */

@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import java.util.Optional;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
 import java.util.List;
@@ -15,6 +16,9 @@ public interface RecordCursor {
 
     /** {@code opener} returns a cursor for the calling thread, which is valid until that thread opens another. */
     record Batch(long firstOffset, Supplier<RecordCursor> opener) {}
+
+    /** A batch as the log stores it, which {@link LogService#openEncodedBatch} reads. {@code endOffset} is exclusive. */
+    record EncodedBatch(long endOffset, ByteSlice bytes) {}
 
     /** Moves to the next record, and returns false if there is none. */
     boolean advance();
@@ -32,6 +36,11 @@ public interface RecordCursor {
     /** Returns the parts of all records that can be read independently, or nothing if they cannot be divided. */
     default List<Batch> listBatches() {
         return List.of();
+    }
+
+    /** Returns the batch at which {@link #advance} has failed because this process may not decompress so many bytes. */
+    default Optional<EncodedBatch> findOversizedBatch() {
+        return Optional.empty();
     }
 
     long getOffset();

@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import io.bullpen.data.ByteSlice;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,11 @@ public final class RoutingLogService implements LogService {
     @Override
     public CompletableFuture<List<Long>> findOffsets(String topic, List<Long> timestampsMillis) {
         return routeCall(topic, (log, name) -> log.findOffsets(name, timestampsMillis));
+    }
+
+    @Override
+    public RecordCursor openEncodedBatch(ByteSlice bytes) {
+        return home.openEncodedBatch(bytes);
     }
 
     @Override

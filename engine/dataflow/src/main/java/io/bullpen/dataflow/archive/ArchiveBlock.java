@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.archive;
 
+import java.util.function.Function;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -18,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * null, followed by its bytes.
  *
  * <pre>
- * block:  | start offset | end offset | leader epoch | record* |
+ * block:  | start offset | end offset | leader epoch | record* | batch? |
  * record: | offset - start offset | timestamp | 1 if the broker set it: byte | key field | value field | header count | (name field | value field)* |
+ * batch:  | -1 | field with a compressed batch that was too large for the writer to decompress |
  * </pre>
  *
  * @param offsets includes transaction markers and aborted records, so a block can be empty
  */
 record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
+    private static final long ENCODED_BATCH_MARKER = -1;
+
     /**
      * Consumes the records of {@code fetched}, which was requested from {@code startOffset}. The block ends after about
      * {@code maxBytes}, because the size of a fetch limits only compressed bytes.
@@ -33,6 +38,7 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         ByteWriter block = new ByteWriter();
         long endOffset = fetched.nextOffset();
         RecordCursor record = fetched.records();
+        try {
         while (record.advance()) {
             if (block.getLength() >= maxBytes) {
                 endOffset = record.getOffset();
@@ -49,6 +55,12 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                 block.writeString(name);
                 block.writeSlice(value);
             });
+        }
+        } catch (LogException refusal) {
+            RecordCursor.EncodedBatch batch = record.findOversizedBatch().orElseThrow(() -> refusal);
+            block.writeVarint(ENCODED_BATCH_MARKER);
+            block.writeSlice(batch.bytes());
+            endOffset = batch.endOffset();
         }
         return new ArchiveBlock(new OffsetRange(startOffset, endOffset), fetched.lastLeaderEpoch(), block.toSlice());
     }
@@ -75,14 +87,16 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
     }
 
     /** Returns the records whose offsets {@code filter} accepts. */
-    RecordCursor openCursor(LongPredicate filter) {
-        return new Cursor(new ByteReader(records), offsets.start(), filter);
+    RecordCursor openCursor(LongPredicate filter, Function<ByteSlice, RecordCursor> batchDecoder) {
+        return new Cursor(new ByteReader(records), offsets.start(), filter, batchDecoder);
     }
 
     private static final class Cursor implements RecordCursor {
         private final ByteReader source;
         private final long baseOffset;
         private final LongPredicate filter;
+ private final Function<ByteSlice, RecordCursor> batchDecoder;
+ private @Nullable RecordCursor batch;
         private long offset;
         private long timestampMillis;
         private boolean logAppendTime;
@@ -90,16 +104,22 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private @Nullable ByteSlice value;
         private SortedMap<String, ByteSlice> headers = new TreeMap<>();
 
-        Cursor(ByteReader source, long baseOffset, LongPredicate filter) {
+        Cursor(ByteReader source, long baseOffset, LongPredicate filter, Function<ByteSlice, RecordCursor> batchDecoder) {
             this.source = source;
             this.baseOffset = baseOffset;
             this.filter = filter;
+this.batchDecoder = batchDecoder;
         }
 
         @Override
         public boolean advance() {
             while (source.getRemaining() > 0) {
-                offset = baseOffset + source.readVarint();
+                long offsetDelta = source.readVarint();
+if (offsetDelta == ENCODED_BATCH_MARKER) {
+ batch = batchDecoder.apply(source.readSlice());
+ break;
+}
+offset = baseOffset + offsetDelta;
                 timestampMillis = source.readVarint();
                 logAppendTime = source.readByte() == 1;
                 key = readField();
@@ -109,6 +129,17 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
                     headers.put(source.readString(), source.readSlice());
                 }
                 if (filter.test(offset)) {
+                    return true;
+                }
+            }
+            while (batch != null && batch.advanceTo(baseOffset)) {
+                offset = batch.getOffset();
+                if (filter.test(offset)) {
+                    timestampMillis = batch.getTimestampMillis();
+                    logAppendTime = batch.hasLogAppendTime();
+                    key = batch.getKey();
+                    value = batch.getValue();
+                    headers = batch.listHeaders();
                     return true;
                 }
             }
