@@ -75,8 +75,8 @@ final class KafkaLogReader implements LogReader {
         client = new FetchClient(session, maxThrottleMillis);
     }
 
-    void disableFetchBackoff() {
-        session.getClient().disableFetchBackoff();
+    void prioritizeFetches() {
+        session.getClient().prioritizeFetches();
     }
 
     @Override

@@ -356,7 +356,7 @@ public final class KafkaLogService implements LogService {
     @Override
     public LogReader openPriorityReader() {
         KafkaLogReader reader = createReader(Long.MAX_VALUE);
-        reader.disableFetchBackoff();
+        reader.prioritizeFetches();
         return reader;
     }
 

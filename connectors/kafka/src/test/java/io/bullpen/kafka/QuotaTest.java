@@ -75,6 +75,23 @@ class QuotaTest {
     }
 
     @Test
+    void spendsAtMostAQuarterSecondOfAFetchQuotaOnOneResponse() throws Exception {
+        LogPartition partition = cluster.createPartition("backlog");
+        try (var log = openThrottledService("consumer_byte_rate", 80_000);
+                LogReader reader = log.openReader()) {
+            var appender = log.openAppender().join();
+            for (int index = 0; index < 100; index++) {
+                appender.append(List.of(encodeValues(partition, List.of("x".repeat(3000))))).join();
+            }
+            for (long offset = 0; offset < 100; ) {
+                var fetched = reader.fetch(List.of(new PartitionFetch(partition, null, offset, 1 << 20)), 0).join().getFirst();
+                assertThat(fetched.countStoredBytes()).isLessThanOrEqualTo(20_000);
+                offset = fetched.nextOffset();
+            }
+        }
+    }
+
+    @Test
     void exemptsAPriorityReaderFromTheRequestBackoff() throws Exception {
         LogPartition partition = cluster.createPartition("expiring");
         List<PartitionFetch> fetches = List.of(new PartitionFetch(partition, null, 0, 1 << 20));

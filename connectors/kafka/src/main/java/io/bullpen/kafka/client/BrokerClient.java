@@ -42,6 +42,9 @@ public final class BrokerClient implements AutoCloseable {
     private static final int MIN_VERSION_TIMEOUT_MILLIS = 5000;
     private static final int TIMEOUT_CHECK_MILLIS = 100;
 
+    /** It is above zero because refused fetches count towards a request quota. */
+    private static final int MAX_PRIORITY_BACKOFF_MILLIS = 1000;
+
     private final Metrics metrics = new Metrics();
     private final ApiVersions apiVersions = new ApiVersions();
     private final Map<String, Node> connectionsByAddress = new HashMap<>();
@@ -53,7 +56,7 @@ public final class BrokerClient implements AutoCloseable {
     private int timeoutDoublingCount;
     private long connectionCount;
     private volatile boolean cancelled;
-    private boolean fetchBackoffEnabled = true;
+    private boolean fetchPriority;
 
     public BrokerClient(AdminClientConfig configuration, BrokerHealth health, MemoryPool responseMemory) {
         this.health = health;
@@ -165,17 +168,21 @@ public final class BrokerClient implements AutoCloseable {
         sleepUnlessCancelled(throttle.getWriteDelayMillis());
     }
 
-    /** Makes fetches wait only for the delay that a broker imposes. Call it before the first operation. */
-    public void disableFetchBackoff() {
-        fetchBackoffEnabled = false;
+    /** Makes fetches yield less to other readers under a quota. Call it before the first operation. */
+    public void prioritizeFetches() {
+        fetchPriority = true;
+    }
+
+    boolean hasFetchPriority() {
+        return fetchPriority;
     }
 
     /** Waits before a fetch, as if a quota had delayed it, for as long as the process backs off from a request quota. */
     void awaitRequestQuota() {
         // Without jitter, one reader could always arrive just after the others have used the quota.
         int backoffMillis = (int)
-                (health.getFetchBackoffMillis() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
-        if (fetchBackoffEnabled && backoffMillis > 0) {
+                (Math.min(health.getFetchBackoffMillis(), fetchPriority ? MAX_PRIORITY_BACKOFF_MILLIS : Integer.MAX_VALUE) * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+        if (backoffMillis > 0) {
             throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
             sleepUnlessCancelled(backoffMillis);
         }

@@ -91,10 +91,11 @@ public final class FetchClient {
             // The headers of frequent small responses would use the quota of the readers that are behind.
             MonotonicTime.INSTANCE.sleep(PAUSE_MILLIS);
         }
-        if (atEndOfLog) {
+        // A small response can also be the end of a segment, after which a priority reader must continue at once.
+        if (atEndOfLog && !session.getClient().hasFetchPriority()) {
             session.getClient().awaitRequestQuota();
         }
-        if (session.getClient().isFetchQuotaExceeded()) {
+        if (session.getClient().isFetchQuotaExceeded() && !session.getClient().hasFetchPriority()) {
             limitResponseToReceivedRate();
         }
         long startMillis = getUnthrottledMillis();

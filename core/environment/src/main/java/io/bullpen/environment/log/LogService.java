@@ -75,7 +75,7 @@ public interface LogService extends AutoCloseable {
     /** Returns a reader whose fetches fail once quotas have delayed them by more than {@code maxThrottleMillis} in all. */
     LogReader openReader(long maxThrottleMillis);
 
-    /** Returns a reader for records that are about to expire. It does not back off from a request quota, as other readers do. */
+    /** Returns a reader for records that are about to expire. Under a quota, it backs off less than other readers. */
     default LogReader openPriorityReader() {
         return openReader();
     }

@@ -174,6 +174,10 @@ public final class SourceArchiver {
 
         private long computeDelayMillis(boolean hasBacklog) {
             long pauseMillis = hasBacklog ? backoff.computePauseMillis() : 0;
+            if (hasBacklog && pauseMillis == 0) {
+                // A fetch returns at most one segment, so one fetch per poll can be slower than the source.
+                return 0;
+            }
             return Optional.ofNullable(assignment.catalog().get().streams().get(input.table()))
                     .map(stream -> monitors.get(new SourceTopic(stream)))
                     .map(monitor -> monitor.computePollDelayMillis(pauseMillis))
