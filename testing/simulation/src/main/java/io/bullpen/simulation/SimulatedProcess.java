@@ -17,6 +17,7 @@ public final class SimulatedProcess {
     private long clockErrorMillis;
     private String delayedPrefix = "";
     private boolean requestQuotaExceeded;
+    private int maxFetchRecordCount = Integer.MAX_VALUE;
     private long delayedUntilMillis;
     private String delayedWriterPrefix = "";
     private long commitDelayMillis;
@@ -69,6 +70,15 @@ public final class SimulatedProcess {
     public void delayRequests(String prefix, long durationMillis) {
         delayedPrefix = prefix;
         delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Limits the records that a fetch returns for one partition, as the end of a segment does. */
+    public void setMaxFetchRecordCount(int recordCount) {
+        maxFetchRecordCount = recordCount;
+    }
+
+    int getMaxFetchRecordCount() {
+        return maxFetchRecordCount;
     }
 
     /** Only the clients of the broker whose request quota is exceeded notice it. */

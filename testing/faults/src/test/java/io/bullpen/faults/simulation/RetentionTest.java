@@ -353,10 +353,12 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
-    @Test
-    void keepsTheRecordsThatExpireUnderARequestQuota() {
+    @ParameterizedTest
+    @ValueSource(ints = {Integer.MAX_VALUE, 10})
+    void keepsTheRecordsThatExpireUnderARequestQuota(int segmentRecordCount) {
         log.enforceRetention("events", 30_000, -1);
         runFeed(10_000);
+        cluster.getProcess("coordinator").setMaxFetchRecordCount(segmentRecordCount);
         cluster.getProcess("coordinator").setRequestQuotaExceeded(true);
         cluster.getProcess("worker").kill();
         runFeed(100_000);
