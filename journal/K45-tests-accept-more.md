@@ -1,7 +1,7 @@
 # K45: Several tests accept more than they once did
 
 - State: partly fixed
-- Test: `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest`
+- Test: `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest`; expected failure in `QuotaTest`
 - Found by: a reading of the history
 
 | Test | Old assertion on today's engine | Now |
@@ -21,3 +21,15 @@
 within three minutes. Two groups of queries and five readers of the catalog share that quota, which leaves each group less than a quarter of the feed's pace.
 
 An independent reading found the seven changed unit and cluster tests at least as strict as before the change. The links, the takeover time and the end of a split remain looser than at first.
+
+The fault `low-fetch-quota` applies 46% for two minutes and requires a commit every 10 s. It fails, without a restart or wrong output:
+
+| Seed | Trades/s | Quota per broker | Longest stall | With responses limited to 0.25 s of the reader's recent rate |
+| --- | ---: | ---: | ---: | ---: |
+| 8101, `basic.sql` | 20,000 | 103 kB/s | 28.6 s | 37.5 s |
+| 8100, `standard.sql` | 2,000 | 14 kB/s | 43.2 s | 46.2 s |
+
+That limit did not help, and was dropped. **The cause of these stalls is not established.** The expected failure `QuotaTest.advancesWithinTenSecondsIfTheQuotaAllowsThreeBatchesPerSecond`
+shows one way to stall: a reader that has not been refused yet requests its whole backlog, and the broker's delay grows with the refused size.
+Two suspects are unmeasured: readers of small batches may starve those of large ones, and the queries that the test creates meanwhile add dataflows that share the quota.
+The next step is the broker's request log (`-Dorg.slf4j.simpleLogger.log.kafka.request.logger=debug`), which has the offsets, size and delay of each fetch.

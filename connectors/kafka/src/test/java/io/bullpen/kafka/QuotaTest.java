@@ -4,6 +4,7 @@ import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.expectation.ExpectedFailure;
 import java.time.Duration;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException.Reason;
@@ -75,19 +76,18 @@ class QuotaTest {
     }
 
     @Test
-    void spendsAtMostAQuarterSecondOfAFetchQuotaOnOneResponse() throws Exception {
+    @ExpectedFailure(bug = "K45", message = "the first batch of a backlog")
+    void advancesWithinTenSecondsIfTheQuotaAllowsThreeBatchesPerSecond() throws Exception {
         LogPartition partition = cluster.createPartition("backlog");
-        try (var log = openThrottledService("consumer_byte_rate", 80_000);
+        try (var log = openThrottledService("consumer_byte_rate", 10_000);
                 LogReader reader = log.openReader()) {
             var appender = log.openAppender().join();
             for (int index = 0; index < 100; index++) {
                 appender.append(List.of(encodeValues(partition, List.of("x".repeat(3000))))).join();
             }
-            for (long offset = 0; offset < 100; ) {
-                var fetched = reader.fetch(List.of(new PartitionFetch(partition, null, offset, 1 << 20)), 0).join().getFirst();
-                assertThat(fetched.countStoredBytes()).isLessThanOrEqualTo(20_000);
-                offset = fetched.nextOffset();
-            }
+            assertThat(reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1 << 20)), 0))
+                    .as("the first batch of a backlog")
+                    .succeedsWithin(Duration.ofSeconds(10));
         }
     }
 

@@ -1,8 +1,5 @@
 package io.bullpen.kafka.client;
 
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.metrics.stats.Rate;
-import org.apache.kafka.common.metrics.MetricConfig;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -38,12 +35,6 @@ public final class FetchClient {
     /** Bounds the loss of throughput if a delay does not depend on the size. */
     private static final int MIN_SLOW_RESPONSE_BYTES = 256 << 10;
 
-    /** Under a fetch quota, a response has at most the bytes that this client receives in this time on average. */
-    private static final double THROTTLED_RESPONSE_SECONDS = 0.25;
-
-    private static final MetricConfig RATE_WINDOW = new MetricConfig().samples(3).timeWindow(10, TimeUnit.SECONDS);
-
-    private final Rate receivedByteRate = new Rate();
     private final BrokerSession session;
     private final long maxThrottleMillis;
 
@@ -95,9 +86,6 @@ public final class FetchClient {
         if (atEndOfLog && !session.getClient().hasFetchPriority()) {
             session.getClient().awaitRequestQuota();
         }
-        if (session.getClient().isFetchQuotaExceeded() && !session.getClient().hasFetchPriority()) {
-            limitResponseToReceivedRate();
-        }
         long startMillis = getUnthrottledMillis();
         while (!pending.isEmpty()) {
             // The client delays a request until the throttle time of its connection has passed.
@@ -115,10 +103,8 @@ public final class FetchClient {
             }
         }
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
-        long receivedBytes = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum();
-        receivedByteRate.record(RATE_WINDOW, (double) receivedBytes, MonotonicTime.INSTANCE.milliseconds());
         limitTransferTime(
-                receivedBytes / Math.max(1, requests.size()),
+                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() / Math.max(1, requests.size()),
                 getUnthrottledMillis() - startMillis);
         int partitionMaxBytes = requests.values().stream()
                 .flatMap(request -> request.topics().stream())
@@ -129,7 +115,8 @@ public final class FetchClient {
         atEndOfLog =
                 answers.values().stream().allMatch(answer -> FetchResponse.recordsSize(answer) < partitionMaxBytes / 2);
         lastResponseSmall =
-receivedBytes < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
+                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum()
+                        < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
         return answers;
     }
 
@@ -148,15 +135,6 @@ receivedBytes < Math.min(maxResponseBytes, SMALL_RESPONSE_BYTES);
             throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
         }
         return FetchResponse.recordsOrFail(answer);
-    }
-
-    /**
-     * A broker fills a response from its first partition. A large response therefore spends many seconds of the quota on one
-     * partition, while the others hold the watermark. If it is refused, the delay grows with its size.
-     */
-    private void limitResponseToReceivedRate() {
-        double bytesPerSecond = receivedByteRate.measure(RATE_WINDOW, MonotonicTime.INSTANCE.milliseconds());
-        maxResponseBytes = Math.clamp((long) (bytesPerSecond * THROTTLED_RESPONSE_SECONDS), MIN_RESPONSE_BYTES, maxResponseBytes);
     }
 
     private void limitTransferTime(long responseBytes, long durationMillis) {
