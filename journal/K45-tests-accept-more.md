@@ -29,7 +29,8 @@ The fault `low-fetch-quota` applies 46% for two minutes and requires a commit ev
 | 8101, `basic.sql` | 20,000 | 103 kB/s | 28.6 s | 37.5 s |
 | 8100, `standard.sql` | 2,000 | 14 kB/s | 43.2 s | 46.2 s |
 
-That limit did not help, and was dropped. **The cause of these stalls is not established.** The expected failure `QuotaTest.advancesWithinTenSecondsIfTheQuotaAllowsThreeBatchesPerSecond`
-shows one way to stall: a reader that has not been refused yet requests its whole backlog, and the broker's delay grows with the refused size.
+That limit was dropped. A third run with it, of seed 8101 on a loaded machine, stalled for only 7.8 s; it exempted the archive from the limit, had `--ignore-latency`, and was stopped during its audit.
+**The cause of these stalls is not established.** The expected failure `QuotaTest.advancesEveryPartitionWithinTenSecondsUnderAFetchQuota`
+shows one way to stall: a broker fills a response from its first partition, while the others hold the watermark.
 Two suspects are unmeasured: readers of small batches may starve those of large ones, and the queries that the test creates meanwhile add dataflows that share the quota.
 The next step is the broker's request log (`-Dorg.slf4j.simpleLogger.log.kafka.request.logger=debug`), which has the offsets, size and delay of each fetch.

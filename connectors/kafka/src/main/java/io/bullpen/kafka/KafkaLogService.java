@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import io.bullpen.kafka.batch.BatchCursor;
-import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FencingResult;
@@ -13,11 +11,13 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.RoutingLogService;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.environment.log.WriterIdParser;
+import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.client.BrokerHealth;

@@ -4,8 +4,6 @@ import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.expectation.ExpectedFailure;
-import java.time.Duration;
 import io.bullpen.broker.BrokerSettings;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
@@ -14,11 +12,14 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.expectation.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -76,18 +77,34 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K45", message = "the first batch of a backlog")
-    void advancesWithinTenSecondsIfTheQuotaAllowsThreeBatchesPerSecond() throws Exception {
-        LogPartition partition = cluster.createPartition("backlog");
-        try (var log = openThrottledService("consumer_byte_rate", 10_000);
+    @ExpectedFailure(bug = "K45", message = "partitions without a record after 10 s")
+    void advancesEveryPartitionWithinTenSecondsUnderAFetchQuota() throws Exception {
+        List<LogPartition> partitions = new ArrayList<>(cluster.createPartitions("backlog", 40));
+        // One batch of each partition takes less than 3 s of the quota.
+        try (var log = openThrottledService("consumer_byte_rate", 8000);
                 LogReader reader = log.openReader()) {
             var appender = log.openAppender().join();
-            for (int index = 0; index < 100; index++) {
-                appender.append(List.of(encodeValues(partition, List.of("x".repeat(3000))))).join();
+            for (int index = 0; index < 20; index++) {
+                appender.append(partitions.stream()
+                                .map(partition -> encodeValues(partition, List.of("x".repeat(400))))
+                                .toList())
+                        .join();
             }
-            assertThat(reader.fetch(List.of(new PartitionFetch(partition, null, 0, 1 << 20)), 0))
-                    .as("the first batch of a backlog")
-                    .succeedsWithin(Duration.ofSeconds(10));
+            long startNanos = System.nanoTime();
+            while (!partitions.isEmpty() && System.nanoTime() - startNanos < 10_000_000_000L) {
+                List<PartitionFetch> fetches = partitions.stream()
+                        .map(partition -> new PartitionFetch(partition, null, 0, 1 << 20))
+                        .toList();
+                var results = reader.fetch(fetches, 0)
+                        .completeOnTimeout(List.of(), 10, TimeUnit.SECONDS)
+                        .join();
+                for (int index = 0; index < results.size(); index++) {
+                    if (results.get(index).nextOffset() > 0) {
+                        partitions.remove(fetches.get(index).partition());
+                    }
+                }
+            }
+            assertThat(partitions).as("partitions without a record after 10 s").isEmpty();
         }
     }
 

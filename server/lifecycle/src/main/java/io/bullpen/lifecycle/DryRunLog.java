@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle;
 
-import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
@@ -8,6 +7,7 @@ import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.environment.log.WriterIdParser;

@@ -291,7 +291,8 @@ final class SimulatedLogClient implements LogService {
                         "offset %d of %s does not exist".formatted(request.offset(), request.partition()),
                         null);
             }
-            int maxRecords = Math.min(1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64), process.getMaxFetchRecordCount());
+            int maxRecords = Math.min(
+                    1 + simulator.getRandom().nextInt(1 + request.maxBytes() / 64), process.getMaxFetchRecordCount());
             SimulatedPartition partition = log.getPartition(request.partition()).requireOnline();
             if (request.lastFingerprint() != ReadPosition.UNKNOWN_FINGERPRINT
                     && request.offset() > partition.getOffsets().start()) {

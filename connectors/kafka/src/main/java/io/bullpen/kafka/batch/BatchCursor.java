@@ -1,18 +1,18 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.environment.log.LogException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.nio.ByteBuffer;
-import java.util.Optional;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.RecordCursor;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of fetched batches in place. {@link RecordFramer} shows their layout. */
@@ -45,7 +45,8 @@ public final class BatchCursor implements RecordCursor {
 
     /** Reads the {@code bytes} of an {@link EncodedBatch}. */
     public static BatchCursor openEncodedBatch(ByteSlice bytes) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()).slice();
+        ByteBuffer buffer =
+                ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()).slice();
         int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
         var batch = new IncomingBatch(
                 (DefaultRecordBatch) MemoryRecords.readableRecords(buffer).firstBatch(),

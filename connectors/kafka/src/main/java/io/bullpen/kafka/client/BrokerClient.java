@@ -180,8 +180,9 @@ public final class BrokerClient implements AutoCloseable {
     /** Waits before a fetch, as if a quota had delayed it, for as long as the process backs off from a request quota. */
     void awaitRequestQuota() {
         // Without jitter, one reader could always arrive just after the others have used the quota.
-        int backoffMillis = (int)
-                (Math.min(health.getFetchBackoffMillis(), fetchPriority ? MAX_PRIORITY_BACKOFF_MILLIS : Integer.MAX_VALUE) * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+        int backoffMillis = (int) (Math.min(
+                        health.getFetchBackoffMillis(), fetchPriority ? MAX_PRIORITY_BACKOFF_MILLIS : Integer.MAX_VALUE)
+                * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
         if (backoffMillis > 0) {
             throttle.recordDelay(ApiKeys.FETCH, backoffMillis);
             sleepUnlessCancelled(backoffMillis);

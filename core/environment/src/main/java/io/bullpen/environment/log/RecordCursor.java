@@ -1,10 +1,10 @@
 package io.bullpen.environment.log;
 
-import java.util.Optional;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.RecordValues;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

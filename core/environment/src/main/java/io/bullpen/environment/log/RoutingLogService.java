@@ -191,8 +191,7 @@ public final class RoutingLogService implements LogService {
             return closed
                     ? CompletableFuture.failedFuture(
                             new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))
-                    : readers.computeIfAbsent(log, readerFactory)
-                            .fetch(requests, maxWaitMillis);
+                    : readers.computeIfAbsent(log, readerFactory).fetch(requests, maxWaitMillis);
         }
 
         private static List<PartitionFetch> replaceTopic(List<PartitionFetch> requests, String address, String name) {

@@ -1,17 +1,17 @@
 package io.bullpen.dataflow.archive;
 
-import java.util.function.Function;
-import io.bullpen.environment.log.LogException;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,23 +39,23 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         long endOffset = fetched.nextOffset();
         RecordCursor record = fetched.records();
         try {
-        while (record.advance()) {
-            if (block.getLength() >= maxBytes) {
-                endOffset = record.getOffset();
-                break;
+            while (record.advance()) {
+                if (block.getLength() >= maxBytes) {
+                    endOffset = record.getOffset();
+                    break;
+                }
+                block.writeVarint(record.getOffset() - startOffset);
+                block.writeVarint(record.getTimestampMillis());
+                block.writeByte(record.hasLogAppendTime() ? 1 : 0);
+                block.writeNullableSlice(record.getKey());
+                block.writeNullableSlice(record.getValue());
+                SortedMap<String, ByteSlice> headers = record.listHeaders();
+                block.writeVarint(headers.size());
+                headers.forEach((name, value) -> {
+                    block.writeString(name);
+                    block.writeSlice(value);
+                });
             }
-            block.writeVarint(record.getOffset() - startOffset);
-            block.writeVarint(record.getTimestampMillis());
-            block.writeByte(record.hasLogAppendTime() ? 1 : 0);
-            block.writeNullableSlice(record.getKey());
-            block.writeNullableSlice(record.getValue());
-            SortedMap<String, ByteSlice> headers = record.listHeaders();
-            block.writeVarint(headers.size());
-            headers.forEach((name, value) -> {
-                block.writeString(name);
-                block.writeSlice(value);
-            });
-        }
         } catch (LogException refusal) {
             RecordCursor.EncodedBatch batch = record.findOversizedBatch().orElseThrow(() -> refusal);
             block.writeVarint(ENCODED_BATCH_MARKER);
@@ -95,8 +95,8 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private final ByteReader source;
         private final long baseOffset;
         private final LongPredicate filter;
- private final Function<ByteSlice, RecordCursor> batchDecoder;
- private @Nullable RecordCursor batch;
+        private final Function<ByteSlice, RecordCursor> batchDecoder;
+        private @Nullable RecordCursor batch;
         private long offset;
         private long timestampMillis;
         private boolean logAppendTime;
@@ -104,22 +104,26 @@ record ArchiveBlock(OffsetRange offsets, int leaderEpoch, ByteSlice records) {
         private @Nullable ByteSlice value;
         private SortedMap<String, ByteSlice> headers = new TreeMap<>();
 
-        Cursor(ByteReader source, long baseOffset, LongPredicate filter, Function<ByteSlice, RecordCursor> batchDecoder) {
+        Cursor(
+                ByteReader source,
+                long baseOffset,
+                LongPredicate filter,
+                Function<ByteSlice, RecordCursor> batchDecoder) {
             this.source = source;
             this.baseOffset = baseOffset;
             this.filter = filter;
-this.batchDecoder = batchDecoder;
+            this.batchDecoder = batchDecoder;
         }
 
         @Override
         public boolean advance() {
             while (source.getRemaining() > 0) {
                 long offsetDelta = source.readVarint();
-if (offsetDelta == ENCODED_BATCH_MARKER) {
- batch = batchDecoder.apply(source.readSlice());
- break;
-}
-offset = baseOffset + offsetDelta;
+                if (offsetDelta == ENCODED_BATCH_MARKER) {
+                    batch = batchDecoder.apply(source.readSlice());
+                    break;
+                }
+                offset = baseOffset + offsetDelta;
                 timestampMillis = source.readVarint();
                 logAppendTime = source.readByte() == 1;
                 key = readField();

@@ -230,7 +230,11 @@ public final class FallbackReader implements LogReader {
 
     private FetchedRecords toResult(PartitionFetch request, ArchiveBlock block, long nextOffset, LongPredicate filter) {
         return new FetchedRecords(
-                block.openCursor(filter, log::openEncodedBatch), nextOffset, getSourceOffsets(request).end(), block.leaderEpoch(), List.of());
+                block.openCursor(filter, log::openEncodedBatch),
+                nextOffset,
+                getSourceOffsets(request).end(),
+                block.leaderEpoch(),
+                List.of());
     }
 
     private OffsetRange getSourceOffsets(PartitionFetch request) {

@@ -55,15 +55,21 @@ class OversizedBatchTest {
         }
         assertThat(block.offsets()).isEqualTo(new OffsetRange(startOffset, 12));
         assertThat(offsets)
-                .isEqualTo(LongStream.range(startOffset, 12).filter(offset -> offset != 7).boxed().toList());
+                .isEqualTo(LongStream.range(startOffset, 12)
+                        .filter(offset -> offset != 7)
+                        .boxed()
+                        .toList());
     }
 
     static final class BlockWriter {
         static void main(String[] arguments) throws IOException {
             long startOffset = Long.parseLong(arguments[0]);
             var cursor = new BatchCursor(
-                    List.of(createBatch(0, 2), createBatch(2, 10), createBatch(12, 1)), startOffset, new BatchDecompressor());
-            ByteSlice block = ArchiveBlock.copyRecords(startOffset, new FetchedRecords(cursor, 13, 13, 0, List.of()), 4 << 20)
+                    List.of(createBatch(0, 2), createBatch(2, 10), createBatch(12, 1)),
+                    startOffset,
+                    new BatchDecompressor());
+            ByteSlice block = ArchiveBlock.copyRecords(
+                            startOffset, new FetchedRecords(cursor, 13, 13, 0, List.of()), 4 << 20)
                     .encodeBlock();
             try (var output = Files.newOutputStream(Path.of(arguments[1]))) {
                 output.write(block.array(), block.offset(), block.length());
@@ -74,7 +80,8 @@ class OversizedBatchTest {
             SimpleRecord[] records = new SimpleRecord[recordCount];
             byte[] value = new byte[VALUE_BYTES];
             Arrays.setAll(records, index -> new SimpleRecord(baseOffset + index, value));
-            MemoryRecords stored = MemoryRecords.withRecords(baseOffset, Compression.lz4().build(), records);
+            MemoryRecords stored =
+                    MemoryRecords.withRecords(baseOffset, Compression.lz4().build(), records);
             int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
             return new IncomingBatch(
                     (DefaultRecordBatch) stored.firstBatch(),
