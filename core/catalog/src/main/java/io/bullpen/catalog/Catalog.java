@@ -4,6 +4,7 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
+import java.util.function.Function;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -74,6 +75,13 @@ public record Catalog(
         CatalogBuilder next = new CatalogBuilder(this);
         changes.forEach(next::applyChange);
         return next.buildCatalog();
+    }
+
+    /** Returns the same version with other changes in each reference table. */
+    Catalog withReferenceChanges(Function<ReferenceEntry, List<ReferenceEntry.Change>> changeSelector) {
+        SortedMap<String, ReferenceEntry> entries = new TreeMap<>(references);
+        entries.replaceAll((_, entry) -> new ReferenceEntry(entry.table(), changeSelector.apply(entry)));
+        return new Catalog(version, nextId, leader, users, streams, entries, definitions, queries, dataflows, plans, gaps, failures, history, failedWorkers);
     }
 
     public Optional<UserEntry> findUser(String name) {

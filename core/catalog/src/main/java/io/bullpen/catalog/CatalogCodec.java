@@ -13,6 +13,9 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.PathStep;
+import java.util.function.Supplier;
+import java.util.Iterator;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes the records of the catalog partition, and decodes one pass over them. A transaction's key is its version. A
  * {@link CatalogChange.TakeSnapshot} is followed by the whole catalog, which only a reader that has missed deleted
- * records decodes.
+ * records decodes. Large reference tables lie between the two as {@link SnapshotRows}, in separate Kafka transactions,
+ * and count only if the catalog follows them.
  */
 final class CatalogCodec {
     private static final Json JSON = Json.forStoredData(
@@ -32,6 +36,7 @@ final class CatalogCodec {
             ColumnSource.class,
             PathStep.class);
     private static final String SNAPSHOT_KEY = "snapshot";
+    private static final String SNAPSHOT_ROWS_KEY = "snapshot-rows";
     private static final long MIN_SNAPSHOT_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long NO_OFFSET = -1;
 
@@ -41,25 +46,45 @@ final class CatalogCodec {
     /** The offsets that must contain a snapshot, while this reader lacks the records before them. */
     private @Nullable OffsetRange snapshotSearch;
 
+    private SnapshotRows snapshotRows = new SnapshotRows();
+    private long snapshotRowBytes;
     private long truncationOffset;
     private long snapshotBytes;
     private long transactionBytes;
     private long firstTransactionMillis;
 
-    /** Encodes {@code transaction}, which follows {@code previous}. */
-    static RecordChunk encodeTransaction(LogPartition partition, CatalogLog.Transaction transaction, Catalog previous) {
-        RecordChunk chunk = StoredFormat.CATALOG.encodeRecords(
-                partition, Long.toString(transaction.version()), JSON.encodeValue(transaction));
+    static RecordChunk encodeTransaction(LogPartition partition, CatalogLog.Transaction transaction) {
+        return encodeValue(partition, Long.toString(transaction.version()), transaction);
+    }
+
+    /** Lazily encodes {@code transaction}, which follows {@code previous}, and any snapshot that it takes. */
+    static Iterator<RecordChunk> encodeChunks(LogPartition partition, CatalogLog.Transaction transaction, Catalog previous) {
+        RecordChunk chunk = encodeTransaction(partition, transaction);
         if (!transaction.changes().equals(List.of(new CatalogChange.TakeSnapshot()))) {
-            return chunk;
+            return List.of(chunk).iterator();
         }
-        RecordChunk snapshot = StoredFormat.CATALOG.encodeRecords(
-                partition, SNAPSHOT_KEY, JSON.encodeValue(previous.apply(transaction.changes())));
+        Catalog snapshot = previous.apply(transaction.changes());
+        List<SnapshotRows.Part> parts = SnapshotRows.splitRows(snapshot);
+        if (parts.size() == 1) {
+            return List.of(concatenateChunks(chunk, encodeValue(partition, SNAPSHOT_KEY, snapshot))).iterator();
+        }
+        List<Supplier<RecordChunk>> encoders = new ArrayList<>();
+        encoders.add(() -> chunk);
+        parts.forEach(part -> encoders.add(() -> encodeValue(partition, SNAPSHOT_ROWS_KEY, part)));
+        encoders.add(() -> encodeValue(partition, SNAPSHOT_KEY, snapshot.withReferenceChanges(_ -> List.of())));
+        return encoders.stream().map(Supplier::get).iterator();
+    }
+
+    private static RecordChunk encodeValue(LogPartition partition, String key, Object value) {
+        return StoredFormat.CATALOG.encodeRecords(partition, key, JSON.encodeValue(value));
+    }
+
+    private static RecordChunk concatenateChunks(RecordChunk first, RecordChunk second) {
         ByteWriter records = new ByteWriter();
-        for (ByteSlice part : List.of(chunk.records(), snapshot.records())) {
+        for (ByteSlice part : List.of(first.records(), second.records())) {
             records.writeBytes(part.array(), part.offset(), part.length());
         }
-        return new RecordChunk(partition, records.toSlice());
+        return new RecordChunk(first.partition(), records.toSlice());
     }
 
     /** Continues at the start of {@code retained}, after records that were deleted unread. */
@@ -80,9 +105,14 @@ final class CatalogCodec {
     /** Returns the catalog after {@code record}. {@code current} may already include it. */
     Catalog applyRecord(Catalog current, RecordCursor record) {
         ByteSlice key = record.getKey();
-        return key != null && key.decodeUtf8().equals(SNAPSHOT_KEY)
-                ? applySnapshotRecord(current, record)
-                : applyTransactionRecord(current, record);
+        return switch (key == null ? "" : key.decodeUtf8()) {
+            case SNAPSHOT_KEY -> applySnapshotRecord(current, record);
+            case SNAPSHOT_ROWS_KEY -> {
+                addSnapshotRows(record);
+                yield current;
+            }
+            default -> applyTransactionRecord(current, record);
+        };
     }
 
     /** A snapshot waits for as many bytes of transactions as the last one had, so snapshots at most double the writes. */
@@ -103,6 +133,9 @@ final class CatalogCodec {
 
     private Catalog applyTransactionRecord(Catalog current, RecordCursor record) {
         lastTransactionOffset = record.getOffset();
+        // Discards the rows of a snapshot that its writer did not complete.
+        snapshotRows = new SnapshotRows();
+        snapshotRowBytes = 0;
         if (transactionBytes == 0) {
             firstTransactionMillis = record.getTimestampMillis();
         }
@@ -112,6 +145,13 @@ final class CatalogCodec {
                 : current;
     }
 
+    private void addSnapshotRows(RecordCursor record) {
+        snapshotRowBytes += record.getValueLength();
+        if (snapshotSearch != null && lastTransactionOffset != NO_OFFSET && StoredFormat.CATALOG.decodeRecord(record, partialValue)) {
+            snapshotRows.addPart(takeValue(SnapshotRows.Part.class));
+        }
+    }
+
     private Catalog applySnapshotRecord(Catalog current, RecordCursor record) {
         // After a crash, a broker's first offset can fall back to the start of a segment, inside an older snapshot.
         if (lastTransactionOffset == NO_OFFSET) {
@@ -119,7 +159,7 @@ final class CatalogCodec {
         }
         if (truncationOffset < lastTransactionOffset) {
             truncationOffset = lastTransactionOffset;
-            snapshotBytes = 0;
+            snapshotBytes = snapshotRowBytes;
             transactionBytes = 0;
         }
         snapshotBytes += record.getValueLength();
@@ -127,7 +167,8 @@ final class CatalogCodec {
             return current;
         }
         snapshotSearch = null;
-        Catalog snapshot = takeValue(Catalog.class);
+        Catalog snapshot = snapshotRows.restoreRows(takeValue(Catalog.class));
+        snapshotRows = new SnapshotRows();
         return snapshot.version() > current.version() ? snapshot : current;
     }
 

@@ -13,6 +13,7 @@ import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -139,7 +140,12 @@ public final class CatalogLog {
     }
 
     public RecordChunk encodeTransaction(Transaction transaction) {
-        return CatalogCodec.encodeTransaction(partition, transaction, catalog);
+        return CatalogCodec.encodeTransaction(partition, transaction);
+    }
+
+    /** Lazily encodes {@code transaction} and any snapshot that it takes. The chunks may be committed separately, in order. */
+    public Iterator<RecordChunk> encodeChunks(Transaction transaction) {
+        return CatalogCodec.encodeChunks(partition, transaction, catalog);
     }
 
     /** Returns true if the leader should record a {@link CatalogChange.TakeSnapshot}. Runs on the thread of the scope. */

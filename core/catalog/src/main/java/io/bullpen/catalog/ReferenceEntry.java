@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A reference table and its changes, in nondecreasing order of event time. */
@@ -26,6 +25,9 @@ public record ReferenceEntry(
 
     /** A primary key and its entry in a map. */
     private static final int KEY_BYTES = 80;
+
+    /** Removing obsolete rows parses the whole table, so it waits until they are this share of the stored rows. */
+    private static final int MAX_OBSOLETE_PERCENT = 2;
 
     /**
      * An atomic change that rows at or after {@code timeNanos} see. Values have the form of {@link Literal#text}.
@@ -53,9 +55,7 @@ public record ReferenceEntry(
 
     /** Returns the rows of the newest version. Each is parsed when it is needed, so the iterator holds no copy of the table. */
     public Iterator<List<@Nullable Object>> iterateNewestRows() {
-        Map<List<Object>, List<@Nullable String>> rows = new LinkedHashMap<>();
-        updateRows(rows, listEffectiveChanges(Long.MAX_VALUE), (texts, _) -> texts);
-        return List.copyOf(rows.values()).stream().map(this::parseRow).iterator();
+        return listNewestTextRows().stream().map(this::parseRow).iterator();
     }
 
     /** Returns an upper bound on the number of rows of the newest version. */
@@ -69,8 +69,7 @@ public record ReferenceEntry(
     /** Estimates the heap that {@link #changes} take. */
     public long estimateTextBytes() {
         return changes.stream()
-                .flatMap(change -> Stream.concat(change.deletedRows().stream(), change.upsertedRows().stream()))
-                .mapToLong(ReferenceEntry::estimateTextRowBytes)
+                .mapToLong(change -> sumTextBytes(change.deletedRows()) + sumTextBytes(change.upsertedRows()))
                 .sum();
     }
 
@@ -91,6 +90,24 @@ public record ReferenceEntry(
         return KEY_BYTES + estimateRowBytes(row, BOXED_VALUE_BYTES);
     }
 
+    private static long sumTextBytes(List<List<@Nullable String>> rows) {
+        return rows instanceof EncodedRows encoded ? encoded.getHeapBytes() : rows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum();
+    }
+
+    /** Returns the larger of the sizes of {@code text} in a string, and as UTF-8 in a lookup table or a catalog record. */
+    private static int measureText(String text) {
+        int utf8Bytes = text.length();
+        boolean isLatin1 = true;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            isLatin1 &= character <= 0xFF;
+            if (character >= 0x80) {
+                utf8Bytes += character < 0x800 || Character.isSurrogate(character) ? 1 : 2;
+            }
+        }
+        return isLatin1 ? utf8Bytes : Math.max(utf8Bytes, 2 * text.length());
+    }
+
     private static long sumParsedBytes(List<List<@Nullable String>> rows) {
         return rows.stream().mapToLong(ReferenceEntry::estimateParsedRowBytes).sum();
     }
@@ -98,7 +115,7 @@ public record ReferenceEntry(
     private static long estimateRowBytes(List<?> row, int valueBytes) {
         long byteCount = LIST_BYTES + (long) POINTER_BYTES * row.size();
         for (Object value : row) {
-            byteCount += (value == null ? 0 : valueBytes) + (value instanceof String text ? text.length() : 0);
+            byteCount += (value == null ? 0 : valueBytes) + (value instanceof String text ? measureText(text) : 0);
         }
         return byteCount;
     }
@@ -136,12 +153,43 @@ public record ReferenceEntry(
 
     /** {@code change} edits the newest version, so it brings earlier changes forward that were deferred beyond its time. */
     ReferenceEntry withChange(Change change) {
-        Stream<Change> earlier = changes.stream()
-                .map(old -> old.timeNanos() <= change.timeNanos()
+        boolean isOnlyVersion = change.timeNanos() == Long.MIN_VALUE;
+        if (isOnlyVersion && change.truncate()) {
+            return new ReferenceEntry(table, List.of(change));
+        }
+        List<Change> all = new ArrayList<>(isOnlyVersion ? listEffectiveChanges(Long.MAX_VALUE) : changes);
+        all.replaceAll(old -> old.timeNanos() <= change.timeNanos()
                         ? old
                         : new Change(change.timeNanos(), old.truncate(), old.deletedRows(), old.upsertedRows()));
-        return new ReferenceEntry(
-                table, Stream.concat(earlier, Stream.of(change)).toList());
+        appendChange(all, change);
+        ReferenceEntry changed = new ReferenceEntry(table, List.copyOf(all));
+        return isOnlyVersion && changed.hasManyObsoleteRows() ? changed.collapseChanges() : changed;
+    }
+
+    /** Adds {@code change} to {@code changes}. If it removes all earlier rows, those are encoded to save heap. */
+    static void appendChange(List<Change> changes, Change change) {
+        if (change.truncate()) {
+            changes.replaceAll(old -> new Change(old.timeNanos(), old.truncate(), EncodedRows.encodeRows(old.deletedRows()), EncodedRows.encodeRows(old.upsertedRows())));
+        }
+        changes.add(change);
+    }
+
+    /** Returns an entry with only the newest rows, which apply to all times. */
+    public ReferenceEntry collapseChanges() {
+        return new ReferenceEntry(table, List.of(new Change(Long.MIN_VALUE, true, List.of(), listNewestTextRows())));
+    }
+
+    /** A deleted row is stored twice, because an earlier change has inserted it. */
+    private boolean hasManyObsoleteRows() {
+        long deletedCount = changes.stream().mapToLong(change -> change.deletedRows().size()).sum();
+        long upsertedCount = changes.stream().mapToLong(change -> change.upsertedRows().size()).sum();
+        return 2 * deletedCount * 100 > MAX_OBSOLETE_PERCENT * (deletedCount + upsertedCount);
+    }
+
+    private List<List<@Nullable String>> listNewestTextRows() {
+        Map<List<Object>, List<@Nullable String>> rows = new LinkedHashMap<>();
+        updateRows(rows, listEffectiveChanges(Long.MAX_VALUE), (texts, _) -> texts);
+        return List.copyOf(rows.values());
     }
 
     private List<@Nullable Object> parseRow(List<@Nullable String> texts) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredNamesTest {
     static Set<Class<?>> listStoredTypes() {
         Set<Class<?>> types = new LinkedHashSet<>();
-        List.of(CatalogLog.Transaction.class, Catalog.class, PositionLog.Progress.class)
+        List.of(CatalogLog.Transaction.class, Catalog.class, SnapshotRows.Part.class, PositionLog.Progress.class)
                 .forEach(root -> collectTypes(root, types));
         return types;
     }

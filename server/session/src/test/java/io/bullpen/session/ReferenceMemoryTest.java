@@ -40,6 +40,64 @@ class ReferenceMemoryTest extends SessionFixture {
     }
 
     @Test
+    void forgetsTheEarlierRowsOfATableThatNoQueryJoins() throws InterruptedException {
+        setWorkerMemory(32 << 20);
+        execute(CREATE_SYMBOLS);
+        copyRows("symbols", 10_000);
+
+        for (int round = 0; round < 15; round++) {
+            execute("UPDATE symbols SET lot = lot + 1 WHERE symbol <> 'S0'");
+        }
+
+        assertThat(queryRows("SELECT COUNT(*), MIN(lot), MAX(lot) FROM symbols")).containsExactly("10000|1|16");
+    }
+
+    @Test
+    void keepsManyVersionsOfAJoinedTable() throws InterruptedException {
+        createJoinedTable();
+
+        for (int version = 2; version <= 40; version++) {
+            control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(version));
+            if (version % 2 == 0) {
+                execute("UPDATE symbols SET sector = NULL, lot = " + version);
+            } else {
+                reloadRows(version);
+            }
+        }
+
+        assertThat(control.catalog.references().get("symbols").changes())
+                .extracting(change -> change.upsertedRows().getLast().toString())
+                .hasSize(40)
+                .startsWith("[S9999, x, 1]", "[S9999, null, 2]", "[S9999, 株, 3]");
+    }
+
+    @Test
+    void admitsAReloadAtTheLimitOnceNoQueryJoinsTheTable() throws InterruptedException {
+        createJoinedTable();
+        assertThatThrownBy(() -> {
+                    for (int version = 0; version < 100; version++) {
+                        reloadRows(version);
+                    }
+                })
+                .hasMessageContaining("the heap of worker w1");
+
+        execute("DROP QUERY q");
+        reloadRows(100);
+
+        assertThat(control.catalog.references().get("symbols").changes()).hasSize(1);
+    }
+
+    @Test
+    void countsTheBytesOfNonAsciiText() throws InterruptedException {
+        setWorkerMemory(32 << 20);
+        execute(CREATE_SYMBOLS);
+        String data = formatRange("S%d," + "株".repeat(1000) + ",1\n", 0, 7000);
+
+        assertThatThrownBy(() -> copyData("COPY symbols FROM STDIN WITH (FORMAT csv)", data))
+                .hasMessageContaining("the heap of worker w1");
+    }
+
+    @Test
     void cachesOnlyTheVersionsThatAreInUse() throws InterruptedException {
         execute(CREATE_TRADES);
         execute(CREATE_SYMBOLS);
@@ -60,6 +118,18 @@ class ReferenceMemoryTest extends SessionFixture {
         return cache.getReferenceRows(
                         control.getCatalog(), List.of(getQuery("q").query()), Long.MAX_VALUE)
                 .get("symbols");
+    }
+
+    private void createJoinedTable() throws InterruptedException {
+        execute(CREATE_TRADES);
+        execute(CREATE_SYMBOLS);
+        copyRows("symbols", 10_000);
+        execute("CREATE QUERY q AS SELECT lot FROM trades t JOIN symbols s ON t.symbol = s.symbol");
+        setWorkerMemory(32 << 20);
+    }
+
+    private void reloadRows(int lot) throws InterruptedException {
+        copyData("COPY symbols FROM STDIN WITH (FORMAT csv, REPLACE)", formatRange("S%d,株," + lot + "\n", 0, 10_000));
     }
 
     private void copyRows(String table, int rowCount) throws InterruptedException {

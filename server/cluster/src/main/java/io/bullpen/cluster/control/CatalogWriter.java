@@ -8,6 +8,7 @@ import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.RecordChunk;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,7 +45,7 @@ public final class CatalogWriter {
     public CompletableFuture<Catalog> appendChanges(List<CatalogChange> changes) {
         CatalogLog.Transaction transaction =
                 new CatalogLog.Transaction(getCatalog().version() + 1, changes);
-        return commitChunk(catalogLog.encodeTransaction(transaction))
+        return commitChunks(catalogLog.encodeChunks(transaction))
                 .thenApplyAsync(
                         _ -> {
                             catalogLog.applyCommitted(transaction);
@@ -74,6 +75,12 @@ public final class CatalogWriter {
         }
         lastChunk = enqueueCommit(() -> writer.commit(List.of(chunk)));
         return lastChunk;
+    }
+
+    /** Holds at most two chunks in memory, and lets lease renewals run between the commits. */
+    private CompletableFuture<Void> commitChunks(Iterator<RecordChunk> chunks) {
+        CompletableFuture<Void> committed = commitChunk(chunks.next());
+        return chunks.hasNext() ? committed.thenComposeAsync(_ -> commitChunks(chunks), term) : committed;
     }
 
     private <T> CompletableFuture<Void> enqueueCommit(Supplier<CompletableFuture<T>> commit) {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The memory that one edit may add to the reference tables, which every node holds in its heap. */
 final class ReferenceBudget {
     private static final int HEAP_PERCENT = 60;
+    private static final int MAX_DISCOUNT_PERCENT = 25;
     private static final long MIN_WORKER_LIMIT_BYTES = 32 << 20;
 
     /** The reservations of all edits in this process. Edits of different tables run concurrently. */
@@ -19,7 +20,7 @@ final class ReferenceBudget {
     /** An edit that ends later is missing from {@link #storedBytes}, so its reservation counts until this one ends. */
     private final long previouslyReleasedBytes = TOTAL_RELEASED_BYTES.get();
 
-    private final long storedBytes;
+    private long storedBytes;
     private long limitBytes = Runtime.getRuntime().maxMemory() / 100 * HEAP_PERCENT;
     private String limitingNode = "the coordinator";
     private long reservedBytes;
@@ -37,6 +38,11 @@ final class ReferenceBudget {
                 limitingNode = "worker " + worker.id();
             }
         }
+    }
+
+    /** Deducts {@code byteCount} that the edit will free. They stay in the heap until it is recorded, so the deduction is limited. */
+    void discountBytes(long byteCount) {
+        storedBytes -= Math.min(byteCount, limitBytes / 100 * MAX_DISCOUNT_PERCENT);
     }
 
     /** Raises the edit's reservation to {@code byteCount}, or throws a {@link QueryException} if that exceeds the limit. */

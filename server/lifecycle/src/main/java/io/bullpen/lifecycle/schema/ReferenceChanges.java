@@ -17,6 +17,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.sql.Statement.ObjectKind;
+import io.bullpen.plan.table.ReferenceRows;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -47,31 +48,32 @@ public final class ReferenceChanges {
         ReferenceBudget budget =
                 new ReferenceBudget(context.catalog(), context.control().getStatus());
         try {
-            RowEdit edit = editor.apply(
-                    new TableVersion(entry.table(), entry.computeRows(Long.MAX_VALUE), budget::reserveBytes));
+            if (listReaders(context.catalog(), entry.table().name()).isEmpty() && getLastChangeNanos(entry) > Long.MIN_VALUE) {
+                budget.discountBytes(entry.estimateTextBytes() - entry.collapseChanges().estimateTextBytes());
+            }
+            ReferenceRows rows = entry.computeRows(Long.MAX_VALUE);
+            RowEdit edit = editor.apply(new TableVersion(entry.table(), rows, budget::reserveBytes));
             budget.reserveBytes(edit.estimateBytes());
-            return recordEdit(context, entry, edit, tails).whenComplete((_, _) -> budget.releaseBytes());
+            ChangeContext recording = context.withHistory(Action.UPDATE, ObjectKind.TABLE, entry.table().name(), edit.formatSummary());
+            return recordEdit(recording, entry, simplifyEdit(entry, rows, edit), tails).thenApply(_ -> edit).whenComplete((_, _) -> budget.releaseBytes());
         } catch (RuntimeException failure) {
             budget.releaseBytes();
             throw failure;
         }
     }
 
-    private static CompletableFuture<RowEdit> recordEdit(
+    private static CompletableFuture<Catalog> recordEdit(
             ChangeContext context, ReferenceEntry entry, RowEdit edit, Function<StreamEntry, StreamTail> tails) {
         String table = entry.table().name();
         if (edit.isEmpty()) {
-            return CompletableFuture.completedFuture(edit);
+            return CompletableFuture.completedFuture(context.catalog());
         }
-        ChangeContext recording = context.withHistory(Action.UPDATE, ObjectKind.TABLE, table, edit.formatSummary());
-        CompletableFuture<Catalog> recorded =
-                listReaders(context.catalog(), table).isEmpty()
-                        ? recording.recordChanges(applyFromBeginning(entry, edit))
+        return listReaders(context.catalog(), table).isEmpty()
+                        ? context.recordChanges(List.of(new CatalogChange.ChangeReference(table, edit.toChange(Long.MIN_VALUE))))
                         : findEarliestNanos(context, entry, tails)
                                 .thenCompose(earliestNanos -> findBacklogEndNanos(context, table, tails)
                                         .thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
-                                .thenCompose(earliestNanos -> applyAtCut(recording, table, edit, earliestNanos));
-        return recorded.thenApply(_ -> edit);
+                                .thenCompose(earliestNanos -> applyAtCut(context, table, edit, earliestNanos));
     }
 
     private static List<QueryEntry> listReaders(Catalog catalog, String table) {
@@ -213,18 +215,13 @@ public final class ReferenceChanges {
                 });
     }
 
-    /** Changes are ordered by time, so the versions that dropped queries read are first collapsed into the newest. */
-    private static List<CatalogChange> applyFromBeginning(ReferenceEntry entry, RowEdit edit) {
-        CatalogChange change = new CatalogChange.ChangeReference(entry.table().name(), edit.toChange(Long.MIN_VALUE));
-        if (edit.truncate()) {
-            return List.of(new ReferenceEntry(entry.table(), List.of()), change);
-        }
-        if (getLastChangeNanos(entry) == Long.MIN_VALUE) {
-            return List.of(change);
-        }
-        RowEdit snapshot =
-                RowEdit.of(true, List.of(), TableVersion.ofNewest(entry).listRows());
-        return List.of(new ReferenceEntry(entry.table(), List.of(snapshot.toChange(Long.MIN_VALUE))), change);
+    /** Returns an equivalent reload if {@code edit} deletes all of {@code rows}, so that the catalog does not store them again. */
+    private static RowEdit simplifyEdit(ReferenceEntry entry, ReferenceRows rows, RowEdit edit) {
+        var deletion = new ReferenceEntry.Change(Long.MAX_VALUE, false, edit.deletedRows(), List.of());
+        boolean deletesAllRows = !edit.deletedRows().isEmpty()
+                && edit.deletedRows().size() == rows.rowsByPrimaryKey().size()
+                && entry.applyChanges(rows, List.of(deletion)).rowsByPrimaryKey().isEmpty();
+        return deletesAllRows ? new RowEdit(true, List.of(), edit.insertedRows()) : edit;
     }
 
     private static long getLastChangeNanos(ReferenceEntry entry) {

@@ -68,7 +68,7 @@ public record CatalogHistory(
         Map<Long, Long> millisByVersion = new HashMap<>();
         PartitionScanner.scanAll(log, Runnable::run, namespace.getCatalogPartition(), record -> {
                     String key = Objects.requireNonNull(record.getKey()).decodeUtf8();
-                    if (!key.equals("snapshot")) {
+                    if (!key.startsWith("snapshot")) {
                         millisByVersion.putIfAbsent(Long.parseLong(key), record.getTimestampMillis());
                     }
                 })

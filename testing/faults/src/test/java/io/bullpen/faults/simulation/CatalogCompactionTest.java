@@ -14,6 +14,11 @@ import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.StoredFormat;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.environment.log.PartitionScanner;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,6 +87,45 @@ class CatalogCompactionTest extends ClusterFixture {
         assertThatThrownBy(() -> simulator.runFor(2000)).hasStackTraceContaining("no snapshot follows");
     }
 
+    @Test
+    void splitsTheReferenceRowsOfASnapshotAndIgnoresAnIncompleteOne() {
+        startClusterWithoutQuery("off");
+        execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, label VARCHAR)");
+        List<List<String>> rows = IntStream.range(0, 30).mapToObj(index -> List.of("k" + index, "x".repeat(100_000))).toList();
+        for (ReferenceEntry.Change change : List.of(
+                new ReferenceEntry.Change(1, false, List.of(), rows),
+                new ReferenceEntry.Change(2, false, rows.subList(1, 30), rows.subList(5, 30)),
+                new ReferenceEntry.Change(3, true, List.of(), List.of()),
+                new ReferenceEntry.Change(3, true, List.of(), rows))) {
+            simulator.awaitResult(recordChange(new CatalogChange.ChangeReference("names", change)));
+        }
+        var expectedTables = getCatalog().references();
+        long firstOffset = getEndOffset();
+
+        var interrupted = recordChange(new CatalogChange.TakeSnapshot());
+        assertThat(simulator.runUntil(() -> getEndOffset() > firstOffset + 20, 10_000)).isTrue();
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        simulator.runFor(20_000);
+        long secondOffset = getEndOffset();
+        simulator.awaitResult(recordChange(new CatalogChange.TakeSnapshot()));
+        simulator.runFor(1000);
+
+        assertThat(interrupted).isNotCompleted();
+        ByteWriter value = new ByteWriter();
+        simulator.awaitResult(PartitionScanner.scanAll(client, Runnable::run, CATALOG, record -> {
+            if (StoredFormat.CATALOG.decodeRecord(record, value)) {
+                assertThat(value.getLength()).as("bytes of one JSON value").isLessThan(6 << 20);
+                value.setLength(0);
+            }
+        }));
+        for (long offset : List.of(firstOffset, firstOffset + 5, secondOffset)) {
+            simulator.awaitResult(client.deleteRecords(CATALOG, offset));
+            Catalog restored = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT));
+            assertThat(restored.references().equals(expectedTables)).as("equal tables from offset %d", offset).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 0", "0, 1"})
     void keepsOneAdvanceBetweenMarksUnlessARecordWasLateOrRejected(long lateCount, long rejectedCount) {
@@ -133,6 +177,14 @@ class CatalogCompactionTest extends ClusterFixture {
                 .startsWith(1L)
                 .endsWith(3997L, 3998L, 3999L, 4000L)
                 .anyMatch(timeNanos -> timeNanos > 1 && timeNanos < 100);
+    }
+
+    private CompletableFuture<Catalog> recordChange(CatalogChange change) {
+        return cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(change));
+    }
+
+    private long getEndOffset() {
+        return log.listOffsets(CATALOG.topic()).getFirst().end();
     }
 
     /** Returns a mark whose time, offsets and watermarks are {@code position}. Only partition 1 has {@code counts}. */
