@@ -115,7 +115,7 @@ public final class QueryCreation {
                 .thenCompose(planning -> QueryDraft.planQuery(
                                 statement.name(), statement.query(), statement.options(), plan, planning)
                         .withOutputOf(existing.query())
-                        .replaceSchema(context, existing.topic()))
+                        .registerSchema(context, existing.topic()))
                 .thenComposeAsync(
                         draft -> QueryReplacement.replaceQuery(context, existing, draft, tails), context.executor());
     }

@@ -71,24 +71,19 @@ public record QueryDraft(
         return new QueryDraft(name, sql, options, plan, chosen, format, partitionCount, schemaId);
     }
 
-    /** Registers the schema of the results for {@code topic}, if the format has a registry, and returns this draft with its ID. */
+    /**
+     * Registers the schema of the results for {@code topic}, if the format has a registry, and returns this draft with its ID.
+     * That cannot be undone, so the statement can no longer be canceled.
+     */
     CompletableFuture<QueryDraft> registerSchema(ChangeContext context, String topic) {
-        return format.usesRegistry()
-                ? context.queueEntry()
-                        .runWrite(() -> new RegistryClient(
-                                        context.log().getRegistryTransport(), plan.findStream(), format)
-                                .registerResultSchema(topic, name, plan.columns()))
-                        .thenApply(id ->
-                                new QueryDraft(name, sql, options, plan, partitioning, format, partitionCount, id))
-                : CompletableFuture.completedFuture(this);
-    }
-
-    /** Is {@link #registerSchema} for a topic with results. That cannot be undone, so the statement can no longer be canceled. */
-    CompletableFuture<QueryDraft> replaceSchema(ChangeContext context, String topic) {
-        if (format.usesRegistry()) {
-            context.beginCommit();
+        if (!format.usesRegistry()) {
+            return CompletableFuture.completedFuture(this);
         }
-        return registerSchema(context, topic);
+        context.beginCommit();
+        return context.queueEntry()
+                .runWrite(() -> new RegistryClient(context.log().getRegistryTransport(), plan.findStream(), format)
+                        .registerResultSchema(topic, name, plan.columns()))
+                .thenApply(id -> new QueryDraft(name, sql, options, plan, partitioning, format, partitionCount, id));
     }
 
     QueryDraft withPartitionCount(int count) {

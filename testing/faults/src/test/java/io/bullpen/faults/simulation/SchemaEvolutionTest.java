@@ -219,7 +219,6 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N92", message = "the cancellation after the registration")
     void completesACreationThatHasRegisteredItsSchema() {
         var statement = (Statement.CreateQuery) StatementParser.parseStatement(
                 SqlText.of("CREATE QUERY names WITH ('format' = 'avro-confluent') AS SELECT name FROM events"));
