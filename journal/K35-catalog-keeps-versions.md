@@ -13,3 +13,5 @@ No fix has been written. Reading showed that removing such a definition would gi
 - A new query with a past `'start'`, on any stream, joins old reference rows. Collapsing them needs a recorded limit below which such a start is refused.
 
 Each of those needs a stored summary first.
+
+Old reference rows count toward the memory limit, so changes of a joined table are eventually refused with `54000`; see [N129](N129-reference-history-blocks-changes.md).

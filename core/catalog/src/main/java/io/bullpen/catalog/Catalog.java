@@ -4,7 +4,6 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
-import java.util.function.Function;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -81,7 +81,21 @@ public record Catalog(
     Catalog withReferenceChanges(Function<ReferenceEntry, List<ReferenceEntry.Change>> changeSelector) {
         SortedMap<String, ReferenceEntry> entries = new TreeMap<>(references);
         entries.replaceAll((_, entry) -> new ReferenceEntry(entry.table(), changeSelector.apply(entry)));
-        return new Catalog(version, nextId, leader, users, streams, entries, definitions, queries, dataflows, plans, gaps, failures, history, failedWorkers);
+        return new Catalog(
+                version,
+                nextId,
+                leader,
+                users,
+                streams,
+                entries,
+                definitions,
+                queries,
+                dataflows,
+                plans,
+                gaps,
+                failures,
+                history,
+                failedWorkers);
     }
 
     public Optional<UserEntry> findUser(String name) {

@@ -93,7 +93,7 @@ final class CatalogBuilder {
             case CatalogChange.SetTiming(String table, StreamTiming timing) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
             case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
-                references.computeIfPresent(table, (_, entry) -> entry.withChange(rows));
+                references.computeIfPresent(table, (_, entry) -> entry.withChange(rows, isJoined(table)));
             case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
             case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
@@ -138,14 +138,15 @@ final class CatalogBuilder {
                 : entry);
     }
 
+    private boolean isJoined(String table) {
+        return queries.values().stream().anyMatch(query -> query.query().plan().readsTable(table));
+    }
+
     Catalog buildCatalog() {
         references
                 .values()
-                .removeIf(entry -> entry.table().wasDropped()
-                        && queries.values().stream()
-                                .noneMatch(query -> query.query()
-                                        .plan()
-                                        .readsTable(entry.table().name())));
+                .removeIf(entry ->
+                        entry.table().wasDropped() && !isJoined(entry.table().name()));
         failures.removeIf(failure ->
                 queries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
         return new Catalog(

@@ -13,11 +13,11 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.PathStep;
-import java.util.function.Supplier;
-import java.util.Iterator;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,8 @@ final class CatalogCodec {
     }
 
     /** Lazily encodes {@code transaction}, which follows {@code previous}, and any snapshot that it takes. */
-    static Iterator<RecordChunk> encodeChunks(LogPartition partition, CatalogLog.Transaction transaction, Catalog previous) {
+    static Iterator<RecordChunk> encodeChunks(
+            LogPartition partition, CatalogLog.Transaction transaction, Catalog previous) {
         RecordChunk chunk = encodeTransaction(partition, transaction);
         if (!transaction.changes().equals(List.of(new CatalogChange.TakeSnapshot()))) {
             return List.of(chunk).iterator();
@@ -66,7 +67,8 @@ final class CatalogCodec {
         Catalog snapshot = previous.apply(transaction.changes());
         List<SnapshotRows.Part> parts = SnapshotRows.splitRows(snapshot);
         if (parts.size() == 1) {
-            return List.of(concatenateChunks(chunk, encodeValue(partition, SNAPSHOT_KEY, snapshot))).iterator();
+            return List.of(concatenateChunks(chunk, encodeValue(partition, SNAPSHOT_KEY, snapshot)))
+                    .iterator();
         }
         List<Supplier<RecordChunk>> encoders = new ArrayList<>();
         encoders.add(() -> chunk);
@@ -147,7 +149,9 @@ final class CatalogCodec {
 
     private void addSnapshotRows(RecordCursor record) {
         snapshotRowBytes += record.getValueLength();
-        if (snapshotSearch != null && lastTransactionOffset != NO_OFFSET && StoredFormat.CATALOG.decodeRecord(record, partialValue)) {
+        if (snapshotSearch != null
+                && lastTransactionOffset != NO_OFFSET
+                && StoredFormat.CATALOG.decodeRecord(record, partialValue)) {
             snapshotRows.addPart(takeValue(SnapshotRows.Part.class));
         }
     }

@@ -73,6 +73,14 @@ public record ReferenceEntry(
                 .sum();
     }
 
+    /** Estimates the part of {@link #estimateTextBytes} that the newest version does not need. */
+    public long estimateObsoleteBytes() {
+        return estimateTextBytes()
+                - listEffectiveChanges(Long.MAX_VALUE).stream()
+                        .mapToLong(change -> sumTextBytes(change.upsertedRows()) - sumTextBytes(change.deletedRows()))
+                        .sum();
+    }
+
     /** Estimates the additional heap that the newest version takes once it is parsed and indexed. */
     public long estimateVersionBytes() {
         return listEffectiveChanges(Long.MAX_VALUE).stream()
@@ -91,7 +99,9 @@ public record ReferenceEntry(
     }
 
     private static long sumTextBytes(List<List<@Nullable String>> rows) {
-        return rows instanceof EncodedRows encoded ? encoded.getHeapBytes() : rows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum();
+        return rows instanceof EncodedRows encoded
+                ? encoded.getHeapBytes()
+                : rows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum();
     }
 
     /** Returns the larger of the sizes of {@code text} in a string, and as UTF-8 in a lookup table or a catalog record. */
@@ -151,16 +161,20 @@ public record ReferenceEntry(
         return effective;
     }
 
-    /** {@code change} edits the newest version, so it brings earlier changes forward that were deferred beyond its time. */
-    ReferenceEntry withChange(Change change) {
-        boolean isOnlyVersion = change.timeNanos() == Long.MIN_VALUE;
+    /**
+     * {@code change} edits the newest version, so it brings earlier changes forward that were deferred beyond its time.
+     *
+     * @param isJoined true keeps every change, because a dataflow detects a new version by their count
+     */
+    ReferenceEntry withChange(Change change, boolean isJoined) {
+        boolean isOnlyVersion = !isJoined && change.timeNanos() == Long.MIN_VALUE;
         if (isOnlyVersion && change.truncate()) {
             return new ReferenceEntry(table, List.of(change));
         }
         List<Change> all = new ArrayList<>(isOnlyVersion ? listEffectiveChanges(Long.MAX_VALUE) : changes);
         all.replaceAll(old -> old.timeNanos() <= change.timeNanos()
-                        ? old
-                        : new Change(change.timeNanos(), old.truncate(), old.deletedRows(), old.upsertedRows()));
+                ? old
+                : new Change(change.timeNanos(), old.truncate(), old.deletedRows(), old.upsertedRows()));
         appendChange(all, change);
         ReferenceEntry changed = new ReferenceEntry(table, List.copyOf(all));
         return isOnlyVersion && changed.hasManyObsoleteRows() ? changed.collapseChanges() : changed;
@@ -169,20 +183,28 @@ public record ReferenceEntry(
     /** Adds {@code change} to {@code changes}. If it removes all earlier rows, those are encoded to save heap. */
     static void appendChange(List<Change> changes, Change change) {
         if (change.truncate()) {
-            changes.replaceAll(old -> new Change(old.timeNanos(), old.truncate(), EncodedRows.encodeRows(old.deletedRows()), EncodedRows.encodeRows(old.upsertedRows())));
+            changes.replaceAll(old -> new Change(
+                    old.timeNanos(),
+                    old.truncate(),
+                    EncodedRows.encodeRows(old.deletedRows()),
+                    EncodedRows.encodeRows(old.upsertedRows())));
         }
         changes.add(change);
     }
 
     /** Returns an entry with only the newest rows, which apply to all times. */
-    public ReferenceEntry collapseChanges() {
+    private ReferenceEntry collapseChanges() {
         return new ReferenceEntry(table, List.of(new Change(Long.MIN_VALUE, true, List.of(), listNewestTextRows())));
     }
 
     /** A deleted row is stored twice, because an earlier change has inserted it. */
     private boolean hasManyObsoleteRows() {
-        long deletedCount = changes.stream().mapToLong(change -> change.deletedRows().size()).sum();
-        long upsertedCount = changes.stream().mapToLong(change -> change.upsertedRows().size()).sum();
+        long deletedCount = changes.stream()
+                .mapToLong(change -> change.deletedRows().size())
+                .sum();
+        long upsertedCount = changes.stream()
+                .mapToLong(change -> change.upsertedRows().size())
+                .sum();
         return 2 * deletedCount * 100 > MAX_OBSOLETE_PERCENT * (deletedCount + upsertedCount);
     }
 

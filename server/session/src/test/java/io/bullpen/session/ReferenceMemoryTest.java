@@ -49,7 +49,8 @@ class ReferenceMemoryTest extends SessionFixture {
             execute("UPDATE symbols SET lot = lot + 1 WHERE symbol <> 'S0'");
         }
 
-        assertThat(queryRows("SELECT COUNT(*), MIN(lot), MAX(lot) FROM symbols")).containsExactly("10000|1|16");
+        assertThat(queryRows("SELECT COUNT(*), MIN(lot), MAX(lot) FROM symbols"))
+                .containsExactly("10000|1|16");
     }
 
     @Test

@@ -16,8 +16,8 @@ import io.bullpen.environment.Futures;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
-import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.sql.Statement.ObjectKind;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -48,14 +48,17 @@ public final class ReferenceChanges {
         ReferenceBudget budget =
                 new ReferenceBudget(context.catalog(), context.control().getStatus());
         try {
-            if (listReaders(context.catalog(), entry.table().name()).isEmpty() && getLastChangeNanos(entry) > Long.MIN_VALUE) {
-                budget.discountBytes(entry.estimateTextBytes() - entry.collapseChanges().estimateTextBytes());
+            if (listReaders(context.catalog(), entry.table().name()).isEmpty()) {
+                budget.discountBytes(entry.estimateObsoleteBytes());
             }
             ReferenceRows rows = entry.computeRows(Long.MAX_VALUE);
             RowEdit edit = editor.apply(new TableVersion(entry.table(), rows, budget::reserveBytes));
             budget.reserveBytes(edit.estimateBytes());
-            ChangeContext recording = context.withHistory(Action.UPDATE, ObjectKind.TABLE, entry.table().name(), edit.formatSummary());
-            return recordEdit(recording, entry, simplifyEdit(entry, rows, edit), tails).thenApply(_ -> edit).whenComplete((_, _) -> budget.releaseBytes());
+            ChangeContext recording = context.withHistory(
+                    Action.UPDATE, ObjectKind.TABLE, entry.table().name(), edit.formatSummary());
+            return recordEdit(recording, entry, simplifyEdit(entry, rows, edit), tails)
+                    .thenApply(_ -> edit)
+                    .whenComplete((_, _) -> budget.releaseBytes());
         } catch (RuntimeException failure) {
             budget.releaseBytes();
             throw failure;
@@ -69,11 +72,12 @@ public final class ReferenceChanges {
             return CompletableFuture.completedFuture(context.catalog());
         }
         return listReaders(context.catalog(), table).isEmpty()
-                        ? context.recordChanges(List.of(new CatalogChange.ChangeReference(table, edit.toChange(Long.MIN_VALUE))))
-                        : findEarliestNanos(context, entry, tails)
-                                .thenCompose(earliestNanos -> findBacklogEndNanos(context, table, tails)
-                                        .thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
-                                .thenCompose(earliestNanos -> applyAtCut(context, table, edit, earliestNanos));
+                ? context.recordChanges(
+                        List.of(new CatalogChange.ChangeReference(table, edit.toChange(Long.MIN_VALUE))))
+                : findEarliestNanos(context, entry, tails)
+                        .thenCompose(earliestNanos -> findBacklogEndNanos(context, table, tails)
+                                .thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
+                        .thenCompose(earliestNanos -> applyAtCut(context, table, edit, earliestNanos));
     }
 
     private static List<QueryEntry> listReaders(Catalog catalog, String table) {
@@ -220,7 +224,9 @@ public final class ReferenceChanges {
         var deletion = new ReferenceEntry.Change(Long.MAX_VALUE, false, edit.deletedRows(), List.of());
         boolean deletesAllRows = !edit.deletedRows().isEmpty()
                 && edit.deletedRows().size() == rows.rowsByPrimaryKey().size()
-                && entry.applyChanges(rows, List.of(deletion)).rowsByPrimaryKey().isEmpty();
+                && entry.applyChanges(rows, List.of(deletion))
+                        .rowsByPrimaryKey()
+                        .isEmpty();
         return deletesAllRows ? new RowEdit(true, List.of(), edit.insertedRows()) : edit;
     }
 

@@ -8,19 +8,19 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StoredFormat;
 import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
-import io.bullpen.catalog.ReferenceEntry;
-import io.bullpen.catalog.StoredFormat;
-import io.bullpen.data.ByteWriter;
-import io.bullpen.environment.log.PartitionScanner;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +91,9 @@ class CatalogCompactionTest extends ClusterFixture {
     void splitsTheReferenceRowsOfASnapshotAndIgnoresAnIncompleteOne() {
         startClusterWithoutQuery("off");
         execute("CREATE TABLE names (name VARCHAR PRIMARY KEY, label VARCHAR)");
-        List<List<String>> rows = IntStream.range(0, 30).mapToObj(index -> List.of("k" + index, "x".repeat(100_000))).toList();
+        List<List<String>> rows = IntStream.range(0, 30)
+                .mapToObj(index -> List.of("k" + index, "x".repeat(100_000)))
+                .toList();
         for (ReferenceEntry.Change change : List.of(
                 new ReferenceEntry.Change(1, false, List.of(), rows),
                 new ReferenceEntry.Change(2, false, rows.subList(1, 30), rows.subList(5, 30)),
@@ -103,7 +105,8 @@ class CatalogCompactionTest extends ClusterFixture {
         long firstOffset = getEndOffset();
 
         var interrupted = recordChange(new CatalogChange.TakeSnapshot());
-        assertThat(simulator.runUntil(() -> getEndOffset() > firstOffset + 20, 10_000)).isTrue();
+        assertThat(simulator.runUntil(() -> getEndOffset() > firstOffset + 20, 10_000))
+                .isTrue();
         cluster.getProcess("coordinator").kill();
         cluster.restartNode("coordinator");
         simulator.runFor(20_000);
@@ -122,7 +125,9 @@ class CatalogCompactionTest extends ClusterFixture {
         for (long offset : List.of(firstOffset, firstOffset + 5, secondOffset)) {
             simulator.awaitResult(client.deleteRecords(CATALOG, offset));
             Catalog restored = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT));
-            assertThat(restored.references().equals(expectedTables)).as("equal tables from offset %d", offset).isTrue();
+            assertThat(restored.references().equals(expectedTables))
+                    .as("equal tables from offset %d", offset)
+                    .isTrue();
         }
     }
 
