@@ -8,3 +8,6 @@ State moves to disk by key, so one group's distinct values, or all rows of one s
 
 - Planning `COUNT(DISTINCT)` as two windows makes each value a key. But the first window's results then pass one exchange in one step, which has a similar limit, and stored queries would lose their node IDs.
 - Dividing a set into pages changes the snapshots and the partial aggregates, and the multiplicities of `HOP`.
+
+`RandomQueryTest.equalsReferenceOnExtremeValuesAndErrors` reaches this limit with `-DfirstSeed=47 -DseedCount=1`. An inner join sends all pairs of one step into an exchange, which holds a fifth of the
+worker's limit, there 6.4 MiB. The query fails with `54000`. With a limit 32 times as high, the run did not end within 150 s, so its rows have not been compared.
