@@ -157,8 +157,11 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                             .mapToObj(
                                     index -> findReadPoint(index, retained.get(index), survivingEnd.applyAsLong(index)))
                             .toList();
-                    return startWithReplacement(
-                            stream.truncateAt(survivingEnd, retained, mapOffsetsBelow(points)), points, retained);
+                    // A restored broker reuses its epochs, so even records below survivingEnd may have been replaced.
+                    StreamEntry replacement = stream.truncateAt(survivingEnd, retained, mapOffsetsBelow(points))
+                            .withoutMarksAbove(
+                                    partition -> retained.get(partition).start());
+                    return startWithReplacement(replacement, points, retained);
                 });
     }
 

@@ -139,12 +139,12 @@ public final class ReferenceChanges {
                 .toList();
         List<DataflowEntry> healthy =
                 dataflows.stream().filter(dataflow -> dataflow.error() == null).toList();
-        if (healthy.isEmpty() && !dataflows.isEmpty()) {
-            return CompletableFuture.completedFuture(nowNanos);
-        }
         if (healthy.stream().anyMatch(dataflow -> status.findPublishedNanos(dataflow) >= nowNanos - MAX_LAG_NANOS)) {
             return CompletableFuture.completedFuture(Long.MIN_VALUE);
         }
+        Set<QueryGroup> healthyGroups =
+                healthy.stream().map(DataflowEntry::getGroup).collect(Collectors.toSet());
+        boolean hasFailedGroup = dataflows.stream().anyMatch(dataflow -> !healthyGroups.contains(dataflow.getGroup()));
         List<DataflowEntry> lagging = healthy.stream()
                 .filter(dataflow -> mayHaveBacklog(dataflow, status))
                 .toList();
@@ -162,7 +162,7 @@ public final class ReferenceChanges {
                                         .resultNow())
                                 .min()
                                 .orElseThrow())
-                        .reduce(Long.MIN_VALUE, Math::max));
+                        .reduce(hasFailedGroup ? nowNanos : Long.MIN_VALUE, Math::max));
     }
 
     /** Returns false if the output has reached the watermark of a partition that is read to its end. */

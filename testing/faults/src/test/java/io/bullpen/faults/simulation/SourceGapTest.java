@@ -200,6 +200,50 @@ class SourceGapTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void appliesAReferenceChangeToNoRowOfTheBacklogIfAnotherReaderIsIdle() {
+        log.ensureTopic("quotes", 1);
+        execute("""
+                CREATE TABLE quotes (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('connector' = 'kafka', 'topic' = 'quotes', 'format' = 'json', 'idle-timeout' = 'off')""");
+        execute("CREATE TABLE fees (name VARCHAR PRIMARY KEY, fee BIGINT)");
+        setFee(0);
+        execute("CREATE QUERY joined AS SELECT fee FROM events JOIN fees USING (name)");
+        execute("CREATE QUERY quoted AS SELECT fee FROM quotes JOIN fees USING (name)");
+        runFeed(5000);
+        log.deleteTopic("events");
+        log.ensureTopic("events", 2);
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
+
+        setFee(1);
+        execute(RESUME);
+        runFeed(3000);
+        simulator.runFor(5000);
+
+        assertThat(readResults("joined")).filteredOn("{\"fee\":1}"::equals).hasSizeBetween(25, 32);
+        assertOutputEqualsReference();
+    }
+
+    /** The refill ends either below or above the offset that the queries had read. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 1000})
+    void startsANewQueryAtNoMarkOfRecordsThatARestoredBrokerHasReplaced(int refillCount) {
+        runFeed(70_000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        log.restoreBackup(DAMAGED_PARTITION, 10);
+        IntStream.range(0, refillCount).forEach(_ -> appendEvent(DAMAGED_PARTITION.index(), "refill", 0));
+        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(15_000);
+        execute(RESUME);
+
+        execute("""
+                CREATE QUERY replay WITH ('start' = '2027-01-08 00:01:10')
+                AS SELECT name FROM events WHERE name = 'refill'""");
+        runFeed(10_000);
+
+        assertThat(readResults("replay")).hasSize(refillCount);
+    }
+
     private void setFee(long fee) {
         RowEdit edit = RowEdit.of(true, List.of(), List.of(List.of("k0", fee)));
         simulator.awaitResult(
