@@ -13,4 +13,4 @@ before the start or after it still fails the query, as the other tests of that c
 As with expired records, a compacted one that was dated ahead of its successors cannot be noticed. The search runs only if the first megabyte has a gap, so that a healthy topic costs one index search
 and one fetch. Otherwise the query fails, as before.
 
-The test failed before, and the script passes: 397 rows, all equal.
+The test failed before, and the script passed with 397 equal rows. Since N66, its start is too close to a compacted offset, and fails with an error again.

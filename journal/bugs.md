@@ -64,9 +64,11 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F50 | Connections through a standby hang on a paused leader | fixed | `JdbcClientTest.standbyClosesForwardedConnectionWhenLeaderChanges` | [F50-forwarded-session-outlives-leader](F50-forwarded-session-outlives-leader.md) |
 | F51 | A start during a reassignment sets `min.insync.replicas=3` | fixed | `TopicCorrectionTest.keepsMinimumOfInSyncReplicasDuringReassignment` | [F51-reassignment-raises-min-isr](F51-reassignment-raises-min-isr.md) |
 | F52 | One query's unavailable result topic stalls the table's other queries | partly fixed | `BrokerFailureTest.fencesWritersWhoseMarkersAwaitTheReplicasOfOneTopic`, `QueryFailureTest.failsOnlyTheQueryWhoseTopicLacksReplicas` | [F52-unavailable-result-topic](F52-unavailable-result-topic.md) |
+| F52a | A result topic that is too small for a marker stalls its table | open | expected failure `BrokerRestrictionTest.fencesAWriterWhoseTopicIsTooSmallForAMarker` | [F52a-topic-too-small-for-marker](F52a-topic-too-small-for-marker.md) |
 | F53 | A live query merges into a primary that is far behind | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatIsBehind` | [F53-merge-into-slow-primary-stalls](F53-merge-into-slow-primary-stalls.md) |
 | F53a | A live query merges into a primary dataflow that has just stalled | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatHasJustStalled` | [F53a-merge-into-stalled-primary](F53a-merge-into-stalled-primary.md) |
 | F54 | Plain Avro records on an avro-confluent topic stall the table | partly fixed | `SchemaEvolutionTest.rejectsALargeBurstOfUnframedRecordsWithinSeconds`; expected failure `sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing` | [F54-unframed-records-stall-table](F54-unframed-records-stall-table.md) |
+| F54a | A preview requests unknown schema IDs one at a time | fixed | `CompleteAnswersTest.previewsUnframedRecordsWithoutARegistryRequestForEach` | [F54a-preview-requests-each-schema-id](F54a-preview-requests-each-schema-id.md) |
 | F55 | A preview of a join exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheOutputOfOneStep` | [F55-preview-join-crashes-coordinator](F55-preview-join-crashes-coordinator.md) |
 | F55a | Computed strings of one batch can exhaust the coordinator's heap | fixed | `ReadMemoryTest.limitsTheComputedStringsOfOneBatch` | [F55a-computed-strings-exhaust-heap](F55a-computed-strings-exhaust-heap.md) |
 | F56 | One ORDER BY of wide rows exhausts the coordinator's heap | fixed | `ReadMemoryTest.limitsTheBytesOfRetainedRows` | [F56-sort-exhausts-coordinator-heap](F56-sort-exhausts-coordinator-heap.md) |
@@ -164,7 +166,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N66 | A past start skips compacted rows that were dated ahead of their arrival | fixed | `CompactedStartTest.failsIfACompactedRecordCanFollowTheStart` | [N66-start-skips-compacted-rows](N66-start-skips-compacted-rows.md) |
 | N67 | JDBC outside UTC shifts timestamps with nanoseconds | fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone` | [N67-jdbc-shifts-nanosecond-timestamps](N67-jdbc-shifts-nanosecond-timestamps.md) |
 | N68 | A time range fails for an evaluation error in a row that no result uses | fixed | `RangeErrorsTest.failsOnlyIfASelectedResultUsesTheRow` | [N68-range-fails-for-unrelated-error](N68-range-fails-for-unrelated-error.md) |
-| N68a | A time range over nested frames can fail for an error that no result uses | open | `RangeErrorsTest.ignoresAnUnusedErrorBelowNestedFramesWithANewKey` | [N68a-unused-error-below-nested-frames](N68a-unused-error-below-nested-frames.md) |
+| N68a | A time range over nested frames can fail for an error that no result uses | partly fixed | `RangeErrorsTest.ignoresAnUnusedErrorBelowNestedFramesWithANewKey`; expected failure `ignoresAnUnusedErrorIfOverAThousandKeysAreNew` | [N68a-unused-error-below-nested-frames](N68a-unused-error-below-nested-frames.md) |
 | N69 | RESUME AFTER GAP takes a deletion for an expiry, and ends the gap too early | fixed | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [N69-gap-takes-deletion-for-expiry](N69-gap-takes-deletion-for-expiry.md) |
 | N70 | After an upgrade, a replacement with daily windows in a revised zone waits for months | fixed | `RevisedZoneTest.refusesASwitchThatOutdatedRulesWouldDefer` | [N70-zoned-replacement-waits](N70-zoned-replacement-waits.md) |
 | N71 | A first query that waits for a worker accepts a record from the future | fixed | `FastClockTest.makesNoRecordLateIfTheFirstQueryWaitsForAWorker` | [N71-first-query-accepts-future-record](N71-first-query-accepts-future-record.md) |
@@ -176,17 +178,74 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N77 | A transaction that a recovery skipped can block its result topic for good | fixed | `QueryFailureTest.endsATransactionWhoseMarkerWasDroppedWhileItsTopicLackedReplicas` | [N77-skipped-transaction-hangs-topic](N77-skipped-transaction-hangs-topic.md) |
 | N78 | A stalled join hides a missing late record from `audit` | fixed | `AuditTest.requiresALateRecordThatAStalledJoinHasCommitted` | [N78-stalled-join-hides-late-record-from-audit](N78-stalled-join-hides-late-record-from-audit.md) |
 | N79 | Another table hides a lost time range from `audit` | fixed | `AuditTest.failsForALostRangeWhenALaterTableBeginsWithARejectedRecord` | [N79-other-table-hides-lost-range](N79-other-table-hides-lost-range.md) |
-| N80 | Fencing can stall a planned takeover for 6 s | open | none yet | [N80-slow-fencing-in-planned-takeover](N80-slow-fencing-in-planned-takeover.md) |
+| N80 | Fencing can stall a planned takeover for 6 s | fixed | `TransactionSafetyTest.readsNoResultPartitionOfAWriterThatContinuesDuringTheFencing`, `completesATransactionThatIsSplitBetweenTopicsDuringTheFencing` | [N80-slow-fencing-in-planned-takeover](N80-slow-fencing-in-planned-takeover.md) |
+| N81 | An undeclared parameter takes the type of the first operand, and is truncated | fixed | `PreparedStatementTest.infersTheCommonTypeOfTheOtherOperands` | [N81-parameter-takes-first-operand-type](N81-parameter-takes-first-operand-type.md) |
+| N82 | A preview has filled windows that have not begun, and left rows whose join is still open | fixed | `CompleteAnswersTest.returnsNoRowsThatDependOnTimesAfterTheNewestRecord` | [N82-preview-invents-future-rows](N82-preview-invents-future-rows.md) |
+| N83 | RESUME AFTER GAP after a truncation changes the outcome of retained records | fixed | `SourceGapTest.keepsTheOutcomesOfRecordsThatSurviveATruncation` | [N83-gap-erases-stream-history](N83-gap-erases-stream-history.md) |
+| N84 | RESUME AFTER GAP on a new topic changes what the SQL of a query means | fixed | `SourceGapTest.keepsTheMeaningOfAQueryThatPrecedesAnAddedColumn` | [N84-gap-changes-query-meaning](N84-gap-changes-query-meaning.md) |
+| N85 | Rows above a gap are missing if the new topic has more partitions | fixed | `SourceGapTest.startsWithAllPartitionsOfARecreatedTopic` | [N85-gap-omits-added-partitions](N85-gap-omits-added-partitions.md) |
+| N86 | Reference changes during a source failure apply to earlier rows | fixed | `SourceGapTest.appliesAReferenceChangeToNoRowOfTheBacklog` | [N86-reference-change-during-failure-backdated](N86-reference-change-during-failure-backdated.md) |
+| N87 | A source broker that returns with an old disk is not detected | partly fixed | `RetentionTest.failsIfARestoredBrokerHasReplacedRecordsThatWereRead`, `KafkaLogServiceTest.refusesAPositionWhoseBatchDiffersInTheSameLeaderEpoch`; expected failure `RetentionTest.failsIfTheReplacedRecordsOfARestoredBrokerHaveExpired` | [N87-restored-source-undetected](N87-restored-source-undetected.md) |
+| N88 | `verify` fails correct output after a gap and a later deletion of the result topic | fixed | `OutputVerifierTest.ignoresTheOffsetsOfAGapInATopicThatWasDeletedAfterIt` | [N88-verify-uses-gap-offsets-of-deleted-topic](N88-verify-uses-gap-offsets-of-deleted-topic.md) |
+| N89 | Outside UTC, JDBC's `setDate` means UTC midnight beside a timestamp | partly fixed | `PreparedStatementTest.appliesTheOffsetOfADateInAZonedTimestampParameter`; expected failure `comparesADateWithLocalMidnightWithoutACast` | [N89-jdbc-date-bound-is-utc-midnight](N89-jdbc-date-bound-is-utc-midnight.md) |
+| N90 | `ROLLBACK` succeeds, but a `SET` of its block stays in force | fixed | `PreparedStatementTest.restoresTheSettingsOfABlockThatIsRolledBack` | [N90-rollback-keeps-settings](N90-rollback-keeps-settings.md) |
+| N91 | Charts take a `DATE` for the time axis, and cannot use it as a key | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection`, case "a date is a key unless it is the only time" | [N91-chart-merges-date-keys](N91-chart-merges-date-keys.md) |
+| N92 | A canceled CREATE QUERY leaves its schema in the registry | fixed | `SchemaEvolutionTest.completesACreationThatHasRegisteredItsSchema` | [N92-canceled-creation-registers-schema](N92-canceled-creation-registers-schema.md) |
+| N93 | A reference change applies to old rows if its reader is the stream's only query | fixed | `SourceGapTest.appliesAReferenceChangeToNoRowOfTheBacklog` | [N93-only-query-backdates-reference-change](N93-only-query-backdates-reference-change.md) |
+| N94 | Under a request quota, waiting records expire before they are archived | partly fixed | `RetentionTest.keepsTheRecordsThatExpireUnderARequestQuota`, `QuotaTest.exemptsAPriorityReaderFromTheRequestBackoff`; expected failure `keepsTheRecordsThatExpireWhileARequestQuotaRefusesFetches` | [N94-request-quota-defeats-archive](N94-request-quota-defeats-archive.md) |
+| N95 | A replacement that changes a failing aggregate argument repeats or omits a session | fixed | `DefinitionStatementsTest.refusesToChangeAnErrorThatRemovesRowsFromSessions` | [N95-session-argument-error](N95-session-argument-error.md) |
+| N96 | A replacement that moves a union branch to another position repeats or omits rows | fixed | `DefinitionStatementsTest.refusesToMoveABranchWhoseLabelsRecurInAnotherColumn`, `refusesToMoveRowsBetweenBranchesWithDifferentTiming`, `QuerySuccessionTest.exchangesTheWindowsOfBranchesAtACommonBoundary` | [N96-union-positional-branches](N96-union-positional-branches.md) |
+| N97 | `'latest'` in a new dataflow publishes a late record after the waiting records have expired | fixed | `ExpiryDuringCreationTest.startsANewDataflowAtLatestAboveExpiredRecords` | [N97-latest-after-expiry](N97-latest-after-expiry.md) |
+| N98 | A hexadecimal escape in a pattern counts as a repetition | fixed | `FunctionResultsTest.computesScalars` | [N98-regex-hex-escape](N98-regex-hex-escape.md) |
+| N99 | `verify` fails after the topic of a failed or suspended query is deleted | fixed | `QueryFailureTest.recordsATopicDeletionAfterTheFailure`, `QuerySuspensionTest.recordsATopicDeletionDuringTheSuspension` | [N99-verify-misses-deletion-after-failure](N99-verify-misses-deletion-after-failure.md) |
+| N100 | A merge that keeps timing out prevents all other merges | fixed | `DataflowMergeTest.mergesADataflowWhileTheMergesOfAnEarlierOneTimeOut` | [N100-failing-merge-starves-others](N100-failing-merge-starves-others.md) |
+| N101 | A new `'earliest'` query fails if its first records expire before it reads them | not a bug | `ExpiryDuringCreationTest.failsOnlyTheNewQueryIfItsFirstRecordsExpire` | [N101-earliest-start-expires](N101-earliest-start-expires.md) |
+| N105 | A topic policy leaves a new topic without a safe setting | fixed | `BrokerRestrictionTest.refusesATopicOnlyIfThePolicyLeavesAnUnsafeDefault` | [N105-policy-leaves-unsafe-topic](N105-policy-leaves-unsafe-topic.md) |
+| N106 | A query stays failed after the replicas of its topic return | fixed | `QueryFailureTest.failsOnlyTheQueryWhoseTopicLacksReplicas` | [N106-query-stays-failed-after-replicas-return](N106-query-stays-failed-after-replicas-return.md) |
+| N107 | After a change of leader, a duplicate worker takes the ID of the healthy one | fixed | `ForeignClusterTest.keepsTheIdOfAWorkerWhoseDuplicateReachesANewLeaderFirst` | [N107-duplicate-worker-takes-id](N107-duplicate-worker-takes-id.md) |
+| N108 | Running nodes accept an older copy of their broker | fixed | `ForeignClusterTest.exitsWhenCatalogTopicIsAnOlderCopy` | [N108-older-copy-under-running-nodes](N108-older-copy-under-running-nodes.md) |
+| N109 | Each refusing result topic costs the healthy queries another restart | fixed | `QueryFailureTest.failsTheQueriesOfSeveralRefusingTopicsInOneRestart`, `BrokerRestrictionTest.namesEveryTopicThatRefusesACommit` | [N109-one-restart-per-refusing-topic](N109-one-restart-per-refusing-topic.md) |
+| N115 | Loading reference rows ends coordinators and workers | fixed | `ReferenceMemoryTest` | [N115-reference-rows-exhaust-heap](N115-reference-rows-exhaust-heap.md) |
+| N116 | A highly compressed batch ends the coordinator | fixed | `CompressedBatchTest` | [N116-compressed-batch-ends-coordinator](N116-compressed-batch-ends-coordinator.md) |
+| N117 | Cursors retain system results and reference rows outside the read budget | fixed | `ReadMemoryTest.limitsOpenCursorsOfSystemTables`, `reservesTheTextOfEachReferenceVersionOnce`, `reservesTheReferenceRowsThatAReaderJoins` | [N117-cursors-outside-read-budget](N117-cursors-outside-read-budget.md) |
+| N120 | `verify` ignores late and rejected records below the queries' start | fixed | `OutputVerifierTest.comparesSideRecordsOfRetainedInputBelowAllQueries`, `requiresSideRecordsAboveARetainedMarkOfAnUnselectedQuery` | [N120-verify-ignores-retained-side-records](N120-verify-ignores-retained-side-records.md) |
+| N121 | `verify` passes a key that has lost all its rows around a failure | fixed | `OutputVerifierTest.requiresTheRowsOfAKeyWithoutCommittedRowsAfterADeletion` | [N121-verify-passes-key-without-rows](N121-verify-passes-key-without-rows.md) |
+| N122 | `verify` exits with 0 although retention has removed output of a compared query | fixed | `OutputVerifierTest.failsIfRetentionHasRemovedADuplicateOfAComparedQuery` | [N122-verify-passes-shortened-output](N122-verify-passes-shortened-output.md) |
+| N122a | `audit` passes a source that was truncated and has grown again | fixed | `AuditTest.failsWhenTheSourceWasTruncatedAndHasGrownAgain` | [N122a-audit-passes-refilled-source](N122a-audit-passes-refilled-source.md) |
+| N123 | `ORDER BY` accepts an alias of two different columns | fixed | `CompleteAnswersTest.refusesToSortByAnAliasOfTwoExpressions` | [N123-ambiguous-sort-alias](N123-ambiguous-sort-alias.md) |
+| N124 | A time condition in the `FILTER` of a `COUNT` gives a preview instead of an error | fixed | `CompleteAnswersTest.refusesAPreviewWhoseAggregateFiltersByTime` | [N124-filtered-count-becomes-preview](N124-filtered-count-becomes-preview.md) |
+| N125 | A starting standby reads a checkpoint that was just deleted | not a bug | none; the conclusion is from the logs and the code | [N125-standby-reads-deleted-checkpoint](N125-standby-reads-deleted-checkpoint.md) |
+| N126 | No arrival bound is recorded while the workers are down and the checkpoint's offset is only in the archive | fixed | `FastClockTest.boundsAFutureRecordIfTheCheckpointOffsetIsOnlyInTheArchive`, `boundsAFutureRecordIfTheCheckpointOffsetIsLost` | [N126-archived-checkpoint-prevents-arrival-bound](N126-archived-checkpoint-prevents-arrival-bound.md) |
+| N127 | A running worker admits a record that it saw beyond the skew, if no coordinator answers in time | fixed | `FastClockTest.rejectsTheFutureRecordsOfACoordinatorOutage`, `rejectsNoPunctualRecordOfACoordinatorOutageIfOneClockIsBehind` | [N127-coordinator-outage-admits-future-record](N127-coordinator-outage-admits-future-record.md) |
+| N128 | The catalog's snapshot ends a coordinator with large reference tables | fixed | `CatalogCompactionTest.splitsTheReferenceRowsOfASnapshotAndIgnoresAnIncompleteOne`, `ReferenceMemoryTest.countsTheBytesOfNonAsciiText` | [N128-snapshot-of-reference-rows-ends-coordinator](N128-snapshot-of-reference-rows-ends-coordinator.md) |
+| N129 | Refreshes of a small reference table use up its memory limit | fixed | `ReferenceMemoryTest` | [N129-reference-history-blocks-changes](N129-reference-history-blocks-changes.md) |
+| N130 | A batch that the leader may not decompress stops the archive | fixed | `OversizedBatchTest` | [N130-oversized-batch-stops-archive](N130-oversized-batch-stops-archive.md) |
+| N135 | `LAST_VALUE` over the committed results of several keys is not the newest | fixed | `CompleteAnswersTest.refusesTheLastValueOfSeveralResultKeys` | [N135-last-value-of-several-result-keys](N135-last-value-of-several-result-keys.md) |
+| N136 | A console subscription looks current while Kafka is paused | fixed | `ConsoleBrowserTest.marksStaleAndPartialResultsAndRunsOnlySelection` | [N136-subscription-hides-kafka-outage](N136-subscription-hides-kafka-outage.md) |
+| N140 | `id IN ($1, 1E0)` matches a neighbor of a large `BIGINT` | fixed | `PreparedStatementTest.comparesAParameterExactlyBesideADoubleCandidate` | [N140-double-candidate-rounds-parameter](N140-double-candidate-rounds-parameter.md) |
+| N143 | A later `$1::date` removes the time from an earlier use of `$1` | fixed | `CompleteAnswersTest.keepsTheTimeOfAParameterThatALaterUseCastsToADate` | [N143-later-cast-truncates-parameter](N143-later-cast-truncates-parameter.md) |
+| N144 | Outside UTC, JDBC's `setDate` no longer equals `DATE_TRUNC('day', ts)` | fixed | `PreparedStatementTest.comparesADateWithMidnightUtcWithoutACast` | [N144-jdbc-date-misses-daily-window](N144-jdbc-date-misses-daily-window.md) |
+| N145 | `NULLIF($1, 0)` is text | fixed | `PreparedStatementTest.givesNullIfTheInferredTypeOfItsParameter` | [N145-nullif-parameter-is-text](N145-nullif-parameter-is-text.md) |
+| N146 | `ORDER BY` accepts a name that two select items have | not a bug | none | [N146-sort-accepts-repeated-name](N146-sort-accepts-repeated-name.md) |
+| N147 | A range without an end omits the matched rows of a `LEFT JOIN` | fixed | `OpenEndStatementsTest.returnsMatchedRowsWhoseIntervalIsOpen` | [N147-open-range-omits-matched-left-rows](N147-open-range-omits-matched-left-rows.md) |
+| N148 | A preview reports unmatched left rows while the right stream lags | fixed | `OpenEndStatementsTest.omitsUnmatchedRowsBeyondALaggingRightStream` | [N148-preview-join-ignores-lagging-stream](N148-preview-join-ignores-lagging-stream.md) |
+| N149 | A `CUMULATE` preview has filled windows that have not begun | fixed | `OpenEndStatementsTest.fillsNoOverlappingWindowsThatBeginAfterTheNewestRecord` | [N149-cumulate-preview-has-future-windows](N149-cumulate-preview-has-future-windows.md) |
+| N150 | A query omits rows if its source was truncated while the table had no query | partly fixed | `IdleTableTruncationTest.readsTheRecordsThatReplaceTruncatedOnes`, `readsTheRecordsOfARestoredAndRefilledSource`, `reportsALateRecordAtATruncatedOffset`; expected failure `reportsALateRecordAtAnOffsetThatARestoredBrokerUsesAgain` | [N150-idle-truncation-misleads-start](N150-idle-truncation-misleads-start.md) |
+| N160 | Fencing a stalled writer one topic at a time commits aborted rows | fixed | `QueryFailureTest.repairsAllTopicsOfAStalledWriterInOneFencing`, `TransactionSafetyTest.abortsATransactionThatHangsInTwoTopics` | [N160-stalled-topics-fenced-separately](N160-stalled-topics-fenced-separately.md) |
+| N161 | A split transaction is not reported if `retention.bytes` removed its records | fixed | `TransactionSafetyTest.reportsASplitTransactionWhoseResultsExceededRetentionBytes`, `reportsNoTopicWhoseRetainedRecordsAllPrecedeTheTransaction` | [N161-split-report-ignores-retention-bytes](N161-split-report-ignores-retention-bytes.md) |
+| N165 | An idle reader backdates a reference change for a failed one | fixed | `SourceGapTest.appliesAReferenceChangeToNoRowOfTheBacklogIfAnotherReaderIsIdle` | [N165-idle-reader-backdates-reference-change](N165-idle-reader-backdates-reference-change.md) |
+| N166 | After a restored source, a query with a past 'start' skips retained rows | fixed | `SourceGapTest.startsANewQueryAtNoMarkOfRecordsThatARestoredBrokerHasReplaced` | [N166-restored-source-keeps-history](N166-restored-source-keeps-history.md) |
+| N167 | After a worker and a broker fail together, the fencing may not end | open | none; it has not been reproduced | [N167-fencing-never-ends](N167-fencing-never-ends.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |
-| L3 | Leads about the archive and saved state | partly fixed | `RetentionTest.keepsTheRecordsThatExpireDuringARecovery` | [L3-archive-leads](L3-archive-leads.md) |
+| L3 | Leads about the archive and saved state | partly fixed | `RetentionTest.keepsTheRecordsThatExpireDuringARecovery`; expected failure `keepsTheRecordsThatExpireWhileTheirBrokersAreDown` | [L3-archive-leads](L3-archive-leads.md) |
 | L3t | Topics keep too few replicas if brokers register late | fixed | `JoiningBrokerTest.replicatesTopicsToBrokerThatRegistersLate` | [L3t-too-few-replicas-while-brokers-register](L3t-too-few-replicas-while-brokers-register.md) |
 | L4 | A source or registry that is down delays other tables through shared loops and queues | fixed | `SourceOutageTest`, `StatementCancellationTest` | [L4-shared-queues](L4-shared-queues.md) |
 | L4r | The registry client does not try the next URL after a 5xx answer | fixed | `RegistryClientTest.triesTheNextUrlAfterAServerError` | [L4r-registry-failover](L4r-registry-failover.md) |
 | L5 | The nodes of `demo`, or of a copy, join a real cluster | fixed | `ConfiguredDefaultsTest.selectsNoClusterForDemoOrBenchFromGeneralSettings` | [L5-foreign-nodes-join](L5-foreign-nodes-join.md) |
 | L6 | `audit` counts records twice and accepts invented ones; `verify` refuses an emptied topic | fixed | `AuditTest.countsARecordThatTwoDataflowsReadOnce` | [L6-audit-totals-and-shortened-topics](L6-audit-totals-and-shortened-topics.md) |
-| L7 | Wrong results of functions and `COMPARE QUERY`; parameters that select the wrong rows or fail | partly fixed | see L7a, L7c, F30, K16 and N40 | [L7-value-leads](L7-value-leads.md) |
+| L7 | Wrong results of functions and `COMPARE QUERY`; parameters that select the wrong rows or fail | fixed | `ClientDriversTest.exchangesInstantsWithNodePostgresOutsideUtc`; see also L7a, L7c, F30, K16 and N40 | [L7-value-leads](L7-value-leads.md) |
 | L7a | LOG is inexact at powers, and REGEXP_REPLACE differs from RE2 | fixed | `WindowExamplesTest.computesExactLogarithmsOfPowers` | [L7a-logarithm-and-empty-matches](L7a-logarithm-and-empty-matches.md) |
 | L7c | COMPARE QUERY calls equal numbers of different types different | fixed | `ReplayStatementsTest.comparesNumbersOfDifferentTypesByValue` | [L7c-compare-numbers-by-type](L7c-compare-numbers-by-type.md) |
 | L7d | A reference join after a delayed join uses another time than its row's | cannot happen | `CompleteAnswersTest.joinsAReferenceTableAtTheEventTimeOfItsLeftSide` | [L7d-reference-join-after-delay](L7d-reference-join-after-delay.md) |
@@ -205,18 +264,18 @@ A letter after the number marks a related bug that was found during a fix. The t
 | L13a | ArrivalCheck ignores the end offsets of an upgrade | fixed | `FastClockTest.boundsNoRecordThatPrecedesTheUpgradeFromTheFirstRelease` | [L13a-arrival-check-after-upgrade](L13a-arrival-check-after-upgrade.md) |
 | L13b | A table does not recover after a result topic has refused timestamps | fixed | `TransactionSafetyTest.namesATopicThatRefusesTimestampsAndFencesItsWriter` | [L13b-refused-timestamps](L13b-refused-timestamps.md) |
 | L14 | APPLY is limited to 1 MiB, an ACL is not listed, and a URL cannot have several hosts | fixed | `ApplyStatementTest.appliesFilesThatExceedTheLimitOfOneStatement`, `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess`, `SqlUrlTest.triesEachHost` | [L14-apply-limit-acls-hosts](L14-apply-limit-acls-hosts.md) |
-| K1 | Retention removes records that the archive does not protect | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileNoCoordinatorRuns` | [K1-archive-limits](K1-archive-limits.md) |
+| K1 | Retention removes records that the archive does not protect | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileNoCoordinatorRuns`, `keepsTheRecordsThatExpireWhileOnlyWorkersWithoutTasksRun`; expected failure `keepsTheRecordsThatExpireWhileNoNodeRuns` | [K1-archive-limits](K1-archive-limits.md) |
 | K1a | retention.bytes removes waiting records after a burst of large ones | fixed | `RetentionTest.keepsTheRecordsBeforeABurstOfLargeOnesThatFollowsSmallOnes` | [K1a-size-samples-miss-a-burst](K1a-size-samples-miss-a-burst.md) |
 | K2 | The records of a side-output pass expire | fixed | `SeveralStreamsTest.keepsTheRecordsOfASideOutputPassWhileNoWorkerRuns` | [K2-side-output-pass-expires](K2-side-output-pass-expires.md) |
 | K3 | Late records after a first query's look-back scan are missing | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeALookBackOfLateRecords` | [K3-inexact-start-watermark](K3-inexact-start-watermark.md) |
 | K4 | A failed query that is dropped or replaced can leave its partitions ending at different times | fixed | `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete`, `completesEveryPartitionOfADroppedQueryThatFails`, `verifiesAQueryWhoseGapSpansReplacements` | [K4-failed-query-partial-output](K4-failed-query-partial-output.md) |
 | K5 | Three bundled brokers on one machine do not sync | fixed | `BrokerPropertiesTest.syncsEachWriteOfReplicatedBroker` | [K5-bundled-quorum-does-not-sync](K5-bundled-quorum-does-not-sync.md) |
-| K6 | The repair of a split transaction expires after a day, and a paused fencer can hide the split | partly fixed | `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused` | [K6-split-transaction](K6-split-transaction.md) |
+| K6 | The repair of a split transaction expires after a day, and a paused fencer can hide the split | partly fixed | `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired` | [K6-split-transaction](K6-split-transaction.md) |
 | K7 | ADVANCE WATERMARK hides a truncation | fixed | `StorageFaultTest.failsWhenTheWatermarkOfATruncatedPartitionIsAdvanced` | [K7-advance-hides-truncation](K7-advance-hides-truncation.md) |
 | K8 | A query whose checkpoint fits neither memory nor disk loses its state | fixed | `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk`, `MemoryLimitTest.keepsTheSavedStateIfAResumptionHasNoRoomEither` | [K8-checkpoint-too-large-to-restore](K8-checkpoint-too-large-to-restore.md) |
 | K8a | A failed query loses its state if the last checkpoint is inside a timestamp | fixed | `SequencerTest.takesNoCheckpointInsideATimestamp` | [K8a-checkpoint-inside-timestamp](K8a-checkpoint-inside-timestamp.md) |
 | K8b | Queries stay `failing` if all of them share the state that does not fit | fixed | `MemoryLimitTest.failsAllQueriesIfTheyShareTheStateThatDoesNotFit` | [K8b-shared-state-does-not-fit](K8b-shared-state-does-not-fit.md) |
-| K9 | A producer just beyond the skew makes retained records unreadable | partly fixed | `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](K9-arrival-bound-limit.md) |
+| K9 | A producer just beyond the skew makes retained records unreadable | partly fixed | `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`, `keepsRecordsReplayableWithOneBoundPerMinuteForAWeek`, `ArrivalBoundsTest`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](K9-arrival-bound-limit.md) |
 | K10 | Simulation seed 9500282 lacks a rejected record | cannot happen | `SideOutputOwnershipTest.commitsEachRecordOnceAcrossCatchUpsMergesAndDrops` | [K10-seed-9500282](K10-seed-9500282.md) |
 | K11 | After a broker's restart, 'idle-timeout' makes a punctual producer's records late | fixed | `IdleTimeoutTest.waitsForTheBackoffOfAStockProducer`, `waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent`, `waitsForProducersAfterAnOutageThatNoLeaderSaw` | [K11-outage-counts-as-idleness](K11-outage-counts-as-idleness.md) |
 | K12 | Stored queries keep an earlier release's wrong results | partly fixed | `DefinitionStatementsTest.correctsThePlanOfAnEarlierReleaseWithoutAStatement` | [K12-outdated-stored-plans](K12-outdated-stored-plans.md) |
@@ -226,12 +285,12 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | not a bug | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [K14b-gap-skips-create-time-backlog](K14b-gap-skips-create-time-backlog.md) |
 | K14c | A dataflow's future start extends the gap of every resumed query | fixed | `GapEndTest.endsTheGapBeforeTheStartThatAnotherDataflowAwaits` | [K14c-future-start-extends-gap](K14c-future-start-extends-gap.md) |
 | K15 | 'latest' trusts the coordinator's clock | fixed | `QueryStartTest.startsAboveTheNewestEventWhenTheClockIsSetBack` | [K15-latest-trusts-the-clock](K15-latest-trusts-the-clock.md) |
-| K16 | Clients outside UTC read shifted timestamps | partly fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`; expected failure `returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
+| K16 | Clients outside UTC read shifted timestamps | partly fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`, `ClientDriversTest.exchangesInstantsWithNodePostgresOutsideUtc`; expected failure `returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
 | K17 | A time range assumes that removed records do not matter | fixed | `CompleteAnswersTest.refusesARangeWithRemovedRowsBeforeALateRecord` | [K17-range-assumes-removed-records](K17-range-assumes-removed-records.md) |
 | K17a | An evaluation error removes its row from a preview or a time range with only a notice | fixed | `CompleteAnswersTest.failsIfAnEvaluationErrorWouldRemoveARow` | [K17a-evaluation-error-omits-row](K17a-evaluation-error-omits-row.md) |
 | K18 | A query that is resumed after its topic was deleted repeats its last seconds | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K18-deleted-topic-repeats-rows](K18-deleted-topic-repeats-rows.md) |
 | K19 | The reference disagrees with dropped queries | fixed | `OutputVerifierTest.repeatsTheComparisonWhileComparedQueriesAreDropped` | [K19-dropped-queries-and-the-reference](K19-dropped-queries-and-the-reference.md) |
-| K20 | A record that was dated in the future makes others late if it is first read after that time | partly fixed | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists` | [K20-future-record-read-late](K20-future-record-read-late.md) |
+| K20 | A record that was dated in the future makes others late if it is first read after that time | partly fixed | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateWhileTheWorkersOfATableAreDown`, `boundsAFutureRecordThatFollowsOneWithALaterTimestamp`, `boundsARecordJustBeyondTheSkewBeforeTheFirstQuery`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists` | [K20-future-record-read-late](K20-future-record-read-late.md) |
 | K20a | A slow coordinator's clock rejects punctual records at a table's first query | fixed | `FastClockTest.rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery` | [K20a-slow-coordinator-bounds-first-query](K20a-slow-coordinator-bounds-first-query.md) |
 | K21 | Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries | partly fixed | `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`, `reportsAFailedTransactionBlock`, `PreparedStatementTest.runsNoStatementOfAFailedTransactionBlock` | [K21-protocol-and-history-details](K21-protocol-and-history-details.md) |
 | K21a | `ROLLBACK` succeeds after a change that ended with `40003` | fixed | `SettingStatementsTest.refusesToRollBackAChangeWithAnUnknownOutcome` | [K21a-rollback-after-unknown-outcome](K21a-rollback-after-unknown-outcome.md) |
@@ -244,10 +303,11 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K27 | A rebuild whose checkpoint exceeds the merge timeout never takes effect | fixed | `QueryReplacementTest.switchesAtAWindowBoundaryAlthoughTheMergeTimesOut` | [K27-rebuild-never-switches](K27-rebuild-never-switches.md) |
 | K28 | A failed spill disk restarts the dataflow until the disk works | partly fixed | `MemoryLimitTest.keepsWaitingRowsInMemoryWhileTheDiskFails`, `MemoryLimitTest.failsNoQueryIfWaitingRowsFitNeitherTheMemoryNorTheDisk`; expected failure `MemoryLimitTest.continuesIfWaitingRowsFitNeitherTheMemoryNorTheDisk` | [K28-failed-spill-disk](K28-failed-spill-disk.md) |
 | K28a | Without a disk, a burst of state restarts the dataflow before a query is suspended | open | expected failure `MemoryLimitTest.suspendsQueriesWithoutARestartIfABurstFillsTheMemory` | [K28a-burst-restarts-before-suspension](K28a-burst-restarts-before-suspension.md) |
-| K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
-| K30 | Statements queue behind slow holds, and a creation defers the start of another table | partly fixed | `QueryStartTest.startsADataflowDuringASlowCreationOnAnotherTable` | [K30-statements-wait-for-holds](K30-statements-wait-for-holds.md) |
+| K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog`; expected failure `keepsUpWithEverNewSchemaIdsWithoutAListing` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
+| K30 | Statements queue behind slow holds, and a creation defers the start of another table | partly fixed | `QueryStartTest.startsADataflowDuringASlowCreationOnAnotherTable`; expected failure `completesConcurrentStatementsWithinThreeSlowCommits` | [K30-statements-wait-for-holds](K30-statements-wait-for-holds.md) |
 | K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none; it did not repeat | [K31-unexplained-stalls](K31-unexplained-stalls.md) |
 | K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true` | [K32-unreserved-buffers](K32-unreserved-buffers.md) |
+| K32a | Many queries that exhaust the memory together keep restarting their dataflow | fixed | `MemoryLimitTest.stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether` | [K32a-exhaustion-restarts-without-end](K32a-exhaustion-restarts-without-end.md) |
 | K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](K33-unbounded-step.md) |
 | K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](K34-upgrade-looks-like-truncation.md) |
 | K35 | Replaced definitions and reference versions stay in the catalog | open | expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired` | [K35-catalog-keeps-versions](K35-catalog-keeps-versions.md) |
@@ -258,46 +318,53 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K39 | With default options, 200 workers began with too few tasks | open | none; it needs 200 machines | [K39-too-few-tasks-on-200-workers](K39-too-few-tasks-on-200-workers.md) |
 | K40 | The default local cluster misses 2 s in some runs | open | expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K40-default-cluster-latency](K40-default-cluster-latency.md) |
 | K41 | One query's failure restarts its whole dataflow | open | expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](K41-failure-restarts-dataflow.md) |
-| K42 | Recovery has become slower | open | none yet | [K42-slower-recovery](K42-slower-recovery.md) |
-| K43 | Memory tests were given larger heaps and less input | partly fixed | expected failures `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true` | [K43-weakened-memory-tests](K43-weakened-memory-tests.md) |
+| K42 | Recovery has become slower | open | expected failure `TransactionSafetyTest.fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition` | [K42-slower-recovery](K42-slower-recovery.md) |
+| K43 | Memory tests were given larger heaps and less input | fixed | `VerifierMemoryTest`; `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true` | [K43-weakened-memory-tests](K43-weakened-memory-tests.md) |
 | K44 | The simulation omits comparisons and faults that it once had | fixed | `ScenarioTest`, `DroppedQueryVerifierTest`, `ExpiryDuringCreationTest`, `SideOutputComparisonTest` | [K44-simulation-omits-checks](K44-simulation-omits-checks.md) |
 | K44a | A new query accepts a late record after the waiting records have expired | fixed | `ExpiryDuringCreationTest.excludesARecordThatIsLateBecauseOfAnExpiredOne` | [K44a-late-record-after-expiry](K44a-late-record-after-expiry.md) |
-| K45 | Several tests accept more than they once did | partly fixed | `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest` | [K45-tests-accept-more](K45-tests-accept-more.md) |
+| K44b | Previews, `'latest'` and queries without an archive accept a late record after an expiry | fixed | `ExpiryDuringCreationTest.startsANewDataflowAtLatestAboveExpiredRecords`, `previewsNoRecordThatIsLateBecauseOfAnExpiredOne`, `excludesARecordThatIsLateBecauseOfAnUnarchivedOne` | [K44b-late-record-after-expiry-elsewhere](K44b-late-record-after-expiry-elsewhere.md) |
+| K45 | Several tests accept more than they once did | partly fixed | `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest`; expected failure in `QuotaTest` | [K45-tests-accept-more](K45-tests-accept-more.md) |
 | K46 | The fault test on real processes omits defaults, standbys and long runs | partly fixed | the second `scripts/fault-test` in `scripts/test` | [K46-fault-test-coverage](K46-fault-test-coverage.md) |
 | K47 | The documents contradict each other, or promise less than the brief | fixed | none for the wording; `ReadStatementsTest.previewsWithoutARecordThatAnAdvanceMakesLate` decides one case | [K47-documents-disagree](K47-documents-disagree.md) |
 | K47a | The documents let a consumer see rows again after a deleted result topic | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K47a-rows-repeat-after-deleted-topic](K47a-rows-repeat-after-deleted-topic.md) |
 | K47b | A failed side-output pass loses late records | fixed | `SeveralStreamsTest.commitsTheRetainedLateRecordsOfAPassThatHasLostOthers` | [K47b-failed-pass-loses-late-records](K47b-failed-pass-loses-late-records.md) |
-| K47c | A replacement with another join delay omits or repeats rows | partly fixed | `QuerySuccessionTest.repeatsNoRowWhenAResetLengthensTheJoinDelay`; expected failure `omitsNoRowWhenAResetShortensTheJoinDelay` | [K47c-changed-join-delay](K47c-changed-join-delay.md) |
+| K47c | A replacement with another join delay omits or repeats rows | fixed | `QuerySuccessionTest.repeatsNoRowWhenAResetLengthensTheJoinDelay`, `omitsNoRowWhenAResetShortensTheJoinDelay` | [K47c-changed-join-delay](K47c-changed-join-delay.md) |
 | K47d | Late records before a first query's start are missing on a CreateTime topic | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeLateRecordsWithOldTimestamps` | [K47d-late-records-with-old-timestamps](K47d-late-records-with-old-timestamps.md) |
+| K47e | A replacement that exchanges union branches omits and repeats rows | fixed | `QuerySuccessionTest.refusesToExchangeTheJoinDelaysOfBranches`, `exchangesTheWindowsOfBranchesAtACommonBoundary`, `DefinitionStatementsTest.refusesToMoveRowsBetweenBranchesWithDifferentTiming` | [K47e-exchanged-branches](K47e-exchanged-branches.md) |
+| K47g | Bundled brokers on separate machines do not sync | fixed | `BrokerCommandTest.syncsEachWriteByDefault` | [K47g-separate-brokers-do-not-sync](K47g-separate-brokers-do-not-sync.md) |
+| K47h | A hot key stays on one task under some operators | open | expected failure `HotKeyTest.balancesTheHotKeyOfABoundedRangeFrame` | [K47h-hot-key-stays-on-one-task](K47h-hot-key-stays-on-one-task.md) |
 
 ## What independent tests of 0.3.0 have not exercised
 
 Promises that no test has targeted since 0.2.0:
 
 - The latency and recovery times, and everything at 200 workers.
-- A request quota, a saturated network, and a power loss.
+- A saturated network, and a power loss.
 
 Fixes that no independent test has targeted:
 
-- F2 to F4, F6, F6a, F7, F11 to F13, F16, F46 to F48, F50, F51, F53, F57 to F61, C1 to C6, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31, N33, N36, N42 and N44.
-- K4, K6, K8b, K21a, K22 to K24, K26a, K30, K37a, K44a, K47b, L4, L11a, L11b, L13, N18a, N32, N46, N47, N51, N52, N57a, N58 to N61, and N65 to N79.
+- F2 to F4, F6, F6a, F11 to F13, F16, F47, F48, F50, F51, F53, F54a, F57 to F59, F61, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31 to N33 and N44.
+- K6, K8b, K12, K22, K23, K26a, K30, K32a, K37a, K43, K44b, K47b, K47c, K47e, L13, N66, N69 to N75 and N77 to N80.
+- N84, N85, N88, N92 to N94, N96, N97, N99, N100, N105, N107, N117, N120, N122, N122a, N124, and all from N126 on.
 
-Replaced tests without a second check: those in the files of K44, K45, K47b, N65, N66, N69 and N73.
+Tests that were not seen failing without their fix: those of K47g, N87, N135, N136, N140 and N143 to N145, four of N150, F52's broker test, and one each of K32 and N78.
 
 ## Leads
 
-- Seen twice on a loaded machine: after `RESUME` of nine failed queries on nine tables, which took 155 s, eight stayed `catching-up` at 100% and the ninth `starting`.
-- Read: with equally many `UNION ALL` branches, a replacement matches them by position. Reordering two and exchanging their join delays would repeat rows.
-- Read: the low watermark of K44a may remain in time ranges, for `'latest'` in a new dataflow, and when nothing was archived.
-- Seen: a lack of replicas for about 70 s fails a query until `RESUME`. With four or more brokers, that may affect default topics.
-- Seen once: 45 s after seven result topics broke together, only four queries had failed, and a healthy one was still `recovering`.
+- Read: `WriterFencer` skips a topic that denies access, so a transaction that hangs there could lose its abort, and be committed later.
+- Read: the catalog stores no ID of a result topic, so its deletion goes unnoticed if another client creates it again before `RESUME`.
+- Read: after a broker's restore, arrival bounds and schema offsets of replaced records can apply to the refill (N166). A cached tail of the stream may survive a gap.
+- Read: a lagging partition, or a record within the lateness, can contradict the last unmatched rows of a preview (N148).
+- Read: a replacement still matches branches by position if one of each pair keeps what distinguishes it (N96).
+- Seen once: pg8000 gets one row for `DISTINCT ON ($1)`, and asyncpg truncates a fractional bound on `EXTRACT(EPOCH ...)`.
+- Seen once: with an archived 50 MB batch that was dated 1 s ahead, the output had 15 rows that the script's checker took for late (N130).
+- Read: K6's error is lost if the leader fails before the activation. On a single broker it may be needless.
+- Read: under a fetch quota, the archive still pauses between segments. A worker that holds the archiver's lease may be unable to reach a remote source.
+- Read: one large `COPY` or `UPDATE` is held in several copies, and a node that skips to a snapshot briefly holds two catalogs.
+- Read: a preview may fail on a registry error for a later record that it does not need.
+- Read: messages between workers name no cluster. An older copy of a broker is not detected if its catalog has grown beyond the node's offset.
+- Seen once, on a loaded machine: resumed queries stayed unmerged for over 150 s.
 - Seen once: after broker crashes, the leader repeatedly logged that an archive topic refused a batch.
 - Seen once: under a fetch quota with faults, two replaced queries had no output for 112 s, against 60 s for the others.
-- Seen: records 2.5 to 4 s beyond `'max-future-skew'` around a first query's start made others late.
-- Seen: a new `'earliest'` query fails if its first records expire before it reads them. The state reads `recovering` during a healthy scale-out.
-- Read: if a topic policy refuses a safe setting, the topic is created without it, with only a log line.
-- Read: `audit` may only warn about a truncated and refilled source. In `verify`, a key without any committed row is optional within a failure's interval.
-- Read: results of system tables, and old reference versions that only a cursor holds, are outside the read budget. Previews request unknown schema IDs one at a time.
-- Read: a copied broker at the same address under running nodes is not detected, and messages between workers name no cluster. After a change of leader, a duplicate worker may take the ID of the healthy one.
-- Seen: `SELECT n AS z, -n AS z ... ORDER BY z + 0` is accepted. 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
-- The adapted reproduction of F11 no longer isolates it, because its loss lies within `'max-future-skew'`.
+- Seen: the console's SQL page does not warn if a subscribed query stalls while Kafka answers. `SELECT r.id AS z, id AS z ... ORDER BY z` is needlessly refused.
+- Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
