@@ -195,6 +195,8 @@ testPage("subscription is reported as stale while Kafka is silent", "sql", async
   await stubScriptResponse(page, [{ statementCount: 1 }, { subscription: SUBSCRIPTION }, ONE_ROW]);
   await runScript(page, "stubbed");
   await waitForText(page, "#failure", "Kafka has not answered");
+  await page.route("**/api/log-outages", (route) => route.fulfill({ json: [] }));
+  await page.locator("#failure").waitFor({ state: "hidden" });
 });
 
 testPage("filter matches whole values and kinds of records", "sql", async (page) => {
