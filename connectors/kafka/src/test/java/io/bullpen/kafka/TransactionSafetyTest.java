@@ -3,6 +3,7 @@ package io.bullpen.kafka;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -27,14 +28,20 @@ import io.bullpen.kafka.client.FetchClient;
 import io.bullpen.kafka.producer.BatchSender;
 import io.bullpen.kafka.producer.TransactionCoordinatorClient;
 import io.bullpen.kafka.producer.WriterFencer;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -279,7 +286,6 @@ class TransactionSafetyTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K42", message = "round trips of the fencing")
     void fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition() {
         List<LogPartition> results = cluster.createPartitions(resultTopic, 50);
         commitValue("first");
@@ -293,6 +299,84 @@ class TransactionSafetyTest {
         assertThat(fenceWithInterruption(0, () -> {}))
                 .as("round trips of the fencing")
                 .isLessThan(results.size());
+    }
+
+    /** The writer has no committed batch, so the fencer reads each partition to its start. */
+    @Test
+    void fencesAnUncheckedWriterWithoutARoundTripPerPartition() {
+        List<LogPartition> results = cluster.createPartitions(resultTopic, 100);
+        List<RecordChunk> chunks = Stream.concat(partitions.stream(), results.stream())
+                .map(partition -> encodeValues(partition, List.of("row")))
+                .toList();
+        LogWriter predecessor = cluster.log.openWriter(name + "-predecessor").join();
+        for (int index = 0; index < 10; index++) {
+            predecessor.commit(chunks).join();
+        }
+        writeChunks(chunks);
+        markUnchecked();
+        assertThat(fenceWithInterruption(0, () -> {}))
+                .as("round trips of the fencing")
+                .isLessThan(results.size());
+        assertThat(cluster.readValues(results.getLast())).hasSize(10);
+    }
+
+    @Test
+    void completesASplitTransactionThatExceedsOneFetchResponse() {
+        List<LogPartition> results = cluster.createPartitions(resultTopic, 4);
+        Random random = new Random(1);
+        List<String> values = Stream.generate(() -> new BigInteger(1_200_000, random).toString(16))
+                .limit(5)
+                .toList();
+        List<LogPartition> written =
+                Stream.concat(partitions.stream(), results.stream()).toList();
+        coordinator.addPartitions(producer, written);
+        BatchSender sender = new BatchSender(session, producer);
+        for (String value : values) {
+            sender.sendBatches(encoder.encodeChunks(written.stream()
+                            .map(partition -> encodeValues(partition, List.of(value)))
+                            .toList())
+                    .getBatches());
+        }
+        assertThat(sendCommitMarker(results.getLast(), producer.epoch() + transactionVersion - 1))
+                .containsExactly(Errors.NONE);
+        markUnchecked();
+        fenceWithInterruption(0, () -> {});
+        assertThat(written).allMatch(partition -> cluster.readValues(partition).equals(values));
+    }
+
+    /** A third fencer changes the epoch after both have described it, and each of their attempts takes over a second. */
+    @Test
+    void completesTwoSlowConcurrentFencings() {
+        writeValue("aborted");
+        markUnchecked();
+        CyclicBarrier described = new CyclicBarrier(2, this::markUnchecked);
+        IntFunction<CompletableFuture<Integer>> startFencer = delayMillis -> CompletableFuture.supplyAsync(
+                () -> fenceWithListener(responseNumber -> {
+                    if (responseNumber == DESCRIPTION_RESPONSE_NUMBER) {
+                        assertThatCode(described::await).doesNotThrowAnyException();
+                        Utils.sleep(delayMillis);
+                    }
+                    assertThat(responseNumber).as("round trips of the fencing").isLessThan(250);
+                    Utils.sleep(70);
+                }),
+                Thread::startVirtualThread);
+        List.of(startFencer.apply(0), startFencer.apply(700)).forEach(CompletableFuture::join);
+        cluster.log.awaitCommits(List.of(name)).join();
+        assertValues();
+    }
+
+    @Test
+    void stopsACanceledFencing() {
+        cluster.stopBroker(0);
+        var fencing = cluster.log.fenceWriters(List.of(name), List.of(name), WriterIdParser.NONE);
+        assertThat(fencing.cancel(false)).isTrue();
+        cluster.startBroker(0);
+        commitValue("first");
+        // This exceeds the backoff of a fencer that still runs.
+        Utils.sleep(2000);
+        commitValue("second");
+        fenceWriter();
+        assertValues("first", "second");
     }
 
     /** Kafka answers for an expired transactional ID as for one that was never used. */
@@ -616,6 +700,13 @@ class TransactionSafetyTest {
                 new InitProducerIdRequestData().setTransactionalId(name).setTransactionTimeoutMs(timeoutMillis));
     }
 
+    /** Leaves the coordinator in the same state as a fencer that fails before its last request. */
+    private void markUnchecked() {
+        session.runWithRetries(() -> session.callAnyBroker(buildInitRequest(59_998), InitProducerIdResponse.class)
+                .error()
+                .maybeThrow());
+    }
+
     private void fenceWriter() {
         cluster.log.fenceWriters(List.of(name), List.of(name, "deleted")).join();
     }
@@ -633,13 +724,19 @@ class TransactionSafetyTest {
 
     /** Runs {@code interruption} after the broker has sent response {@code responseNumber} to the fencer. Returns the response count. */
     private int fenceWithInterruption(int responseNumber, Runnable interruption) {
+        return fenceWithListener(number -> {
+            if (number == responseNumber) {
+                interruption.run();
+            }
+        });
+    }
+
+    private int fenceWithListener(IntConsumer responseNumberListener) {
         AtomicInteger responseCount = new AtomicInteger();
         MemoryPool memory = new SimpleMemoryPool(1 << 30, 1 << 24, false, null) {
             @Override
             public ByteBuffer tryAllocate(int byteCount) {
-                if (responseCount.incrementAndGet() == responseNumber) {
-                    interruption.run();
-                }
+                responseNumberListener.accept(responseCount.incrementAndGet());
                 return super.tryAllocate(byteCount);
             }
         };

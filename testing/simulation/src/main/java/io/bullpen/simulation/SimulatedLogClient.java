@@ -106,12 +106,14 @@ final class SimulatedLogClient implements LogService {
     @Override
     public CompletableFuture<FencingResult> fenceWriters(
             List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
-        return Futures.collectAll(transactionalIds.stream()
-                        .map(id -> process.awaitRequestDelay(id)
+        CompletableFuture<FencingResult> fencing = Futures.collectAll(transactionalIds.stream()
+                        .map(id -> process.awaitFencingDelay(id)
                                 .thenCompose(_ -> sendRequest(() -> log.fenceWriter(id, atomicTopics))))
                         .toList())
                 .thenApply(topics -> new FencingResult(
                         topics.stream().flatMap(List::stream).collect(Collectors.toSet()), log.pollUnverifiedTopics()));
+        process.addFencing(fencing);
+        return fencing;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** A process whose threads all stop while it is paused, and for good when it is killed. */
 public final class SimulatedProcess {
@@ -15,6 +16,8 @@ public final class SimulatedProcess {
     private boolean alive = true;
     private int pauseCount;
     private long clockErrorMillis;
+    private final List<CompletableFuture<?>> fencings = new ArrayList<>();
+    private ToLongFunction<String> fencingMillisById = _ -> 0;
     private String delayedPrefix = "";
     private boolean requestQuotaExceeded;
     private int maxFetchRecordCount = Integer.MAX_VALUE;
@@ -70,6 +73,27 @@ public final class SimulatedProcess {
     public void delayRequests(String prefix, long durationMillis) {
         delayedPrefix = prefix;
         delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Makes each fencing of a transactional ID that starts with {@code prefix} take {@code durationMillis}. */
+    public void setFencingDuration(String prefix, long durationMillis) {
+        fencingMillisById = id -> id.startsWith(prefix) ? durationMillis : 0;
+    }
+
+    /** Returns the number of fencings that have neither ended nor been canceled. */
+    public int countFencings() {
+        fencings.removeIf(CompletableFuture::isDone);
+        return fencings.size();
+    }
+
+    void addFencing(CompletableFuture<?> fencing) {
+        fencings.removeIf(CompletableFuture::isDone);
+        fencings.add(fencing);
+    }
+
+    CompletableFuture<Void> awaitFencingDelay(String transactionalId) {
+        long durationMillis = fencingMillisById.applyAsLong(transactionalId);
+        return durationMillis > 0 ? awaitDelay(durationMillis) : awaitRequestDelay(transactionalId);
     }
 
     /** Limits the records that a fetch returns for one partition, as the end of a segment does. */

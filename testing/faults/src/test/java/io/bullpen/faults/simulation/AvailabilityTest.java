@@ -76,6 +76,33 @@ class AvailabilityTest {
     }
 
     @Test
+    void cancelsTheFencingOfAFormerLeader() {
+        Coordinator first = cluster.findLeader().orElseThrow();
+        killWorkerWithSlowFencing(100_000);
+        simulator.runFor(8000);
+        assertThat(cluster.getProcess(COORDINATORS.getFirst()).countFencings()).isPositive();
+
+        assertThat(simulator.runUntil(() -> !first.isLeader(), 20_000)).isTrue();
+
+        assertThat(cluster.getProcess(COORDINATORS.getFirst()).countFencings()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, 200_000})
+    void recoversAlthoughEveryCoordinatorFencesSlowly(int fencingMillis) {
+        int generation = getGeneration();
+        killWorkerWithSlowFencing(fencingMillis);
+
+        assertThat(simulator.runUntil(
+                        () -> cluster.findLeader().isPresent()
+                                && getGeneration() > generation
+                                && getDataflow().generation().active(),
+                        6 * fencingMillis))
+                .as("activation of the next generation")
+                .isTrue();
+    }
+
+    @Test
     void replacesLeaderThatHasNeverHeardFromAWorker() {
         WORKERS.forEach(name -> cluster.getNetwork().cutLink(name, COORDINATORS.getFirst(), FEED_MILLIS));
         cluster.getProcess(COORDINATORS.getFirst()).kill();
@@ -245,6 +272,11 @@ class AvailabilityTest {
 
         assertThat(countRowsDuring(10_000)).isPositive();
         assertThat(getGeneration() - firstGeneration).isLessThanOrEqualTo(16);
+    }
+
+    private void killWorkerWithSlowFencing(int fencingMillis) {
+        COORDINATORS.forEach(name -> cluster.getProcess(name).setFencingDuration("bullpen.output.", fencingMillis));
+        cluster.getProcess(listAssignedWorkers().iterator().next()).kill();
     }
 
     private Set<String> listAssignedWorkers() {
