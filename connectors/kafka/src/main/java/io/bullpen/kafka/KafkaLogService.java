@@ -300,13 +300,17 @@ public final class KafkaLogService implements LogService {
             List<String> transactionalIds, List<String> atomicTopics, WriterIdParser parser) {
         // A broker handles the requests of one connection one at a time, and each is a replicated write.
         int groupSize = transactionalIds.size() / MAX_IDLE_SESSION_COUNT + 1;
-        return Futures.collectAll(transactionalIds.stream()
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        CompletableFuture<FencingResult> result = Futures.collectAll(transactionalIds.stream()
                         .gather(Gatherers.windowFixed(groupSize))
                         .map(ids -> callOnIdleSession(
                                 "fence the writers " + ids,
-                                session -> new WriterFencer(session, atomicTopics, parser).fenceWriters(ids)))
+                                session -> new WriterFencer(session, atomicTopics, parser).fenceWriters(ids),
+                                /* cancellation= */ ended))
                         .toList())
                 .thenApply(FencingResult::mergeResults);
+        var _ = result.whenComplete((_, _) -> ended.complete(null));
+        return result;
     }
 
     @Override
@@ -425,10 +429,18 @@ public final class KafkaLogService implements LogService {
     }
 
     private <T> CompletableFuture<T> callOnIdleSession(String action, Function<BrokerSession, T> operation) {
+        return callOnIdleSession(action, operation, /* cancellation= */ new CompletableFuture<>());
+    }
+
+    /** Closes the session if {@code cancellation} completes before {@code operation} does. */
+    private <T> CompletableFuture<T> callOnIdleSession(
+            String action, Function<BrokerSession, T> operation, CompletableFuture<Void> cancellation) {
         BrokerSession session = Objects.requireNonNullElseGet(idleSessions.poll(), () -> openSession(MemoryPool.NONE));
-        return session.submitOperation(action + " on Kafka at " + bootstrapServers, () -> operation.apply(session))
-                .whenComplete((_, _) -> {
-                    if (!idleSessions.offer(session)) {
+        CompletableFuture<T> submitted =
+                session.submitOperation(action + " on Kafka at " + bootstrapServers, () -> operation.apply(session));
+        var _ = cancellation.thenRun(() -> submitted.cancel(false));
+        return submitted.whenComplete((_, _) -> {
+                    if (submitted.isCancelled() || !idleSessions.offer(session)) {
                         session.close();
                     }
                 });

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 public final class Scope extends DelegatingScheduler implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final List<Runnable> closeActions = new ArrayList<>();
+    private final List<CompletableFuture<?>> cancelableFutures = new ArrayList<>();
     private boolean closed;
 
     public Scope(Scheduler parent, Consumer<Throwable> failureHandler) {
@@ -100,6 +101,17 @@ public final class Scope extends DelegatingScheduler implements AutoCloseable {
                 parent);
     }
 
+    /** Returns {@code future}, which is canceled when the scope closes, or now if it has. Requires the scheduler's thread. */
+    public <T> CompletableFuture<T> cancelOnClose(CompletableFuture<T> future) {
+        if (closed) {
+            future.cancel(false);
+        } else {
+            cancelableFutures.removeIf(CompletableFuture::isDone);
+            cancelableFutures.add(future);
+        }
+        return future;
+    }
+
     /** Runs {@code action} when the scope closes, or now if it has. Requires the scheduler's thread. */
     public void addCloseAction(Runnable action) {
         if (closed) {
@@ -124,6 +136,7 @@ public final class Scope extends DelegatingScheduler implements AutoCloseable {
             closed = true;
             closeActions.reversed().forEach(Runnable::run);
             closeActions.clear();
+            cancelableFutures.forEach(future -> future.cancel(false));
         }
     }
 

@@ -122,19 +122,40 @@ public final class FetchClient {
 
     /** Returns at least the batch at {@code offset}, including markers and aborted batches, or throws. */
     public Records fetchUncommitted(LogPartition partition, long offset, int maxBytes) {
-        PartitionLeader leader = session.getMetadata().getLeader(partition);
-        FetchRequestData request = new FetchRequestData();
-        addPartition(request, partition, leader).setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
-        PartitionData answer = Objects.requireNonNull(fetchPartitions(Map.of(leader.broker(), request))
-                .get(new PartitionId(leader.topicId(), partition.index())));
-        if (answer.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
-            LogErrors.checkTopicError(answer.errorCode(), partition.topic());
-        }
+        return Objects.requireNonNull(
+                fetchUncommitted(Map.of(partition, offset), maxBytes).get(partition));
+    }
+
+    /** Requests {@code maxBytes} from each leader. Omits the partitions without a batch, and throws if none has one. */
+    public Map<LogPartition, Records> fetchUncommitted(Map<LogPartition, Long> offsetsByPartition, int maxBytes) {
+        Map<Node, FetchRequestData> requests = new LinkedHashMap<>();
+        Map<LogPartition, PartitionId> idsByPartition = new LinkedHashMap<>();
+        offsetsByPartition.forEach((partition, offset) -> {
+            PartitionLeader leader = session.getMetadata().getLeader(partition);
+            FetchRequestData request =
+                    requests.computeIfAbsent(leader.broker(), _ -> new FetchRequestData().setMaxBytes(maxBytes));
+            addPartition(request, partition, leader).setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
+            idsByPartition.put(partition, new PartitionId(leader.topicId(), partition.index()));
+        });
+        Map<PartitionId, PartitionData> answers = fetchPartitions(requests);
+        Map<LogPartition, Records> recordsByPartition = new HashMap<>();
+        idsByPartition.forEach((partition, id) -> {
+            PartitionData answer = Objects.requireNonNull(answers.get(id));
+            if (answer.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
+                LogErrors.checkTopicError(answer.errorCode(), partition.topic());
+            }
+            Records records = FetchResponse.recordsOrFail(answer);
+            if (records.batches().iterator().hasNext()) {
+                recordsByPartition.put(partition, records);
+            }
+        });
         // A deletion of old records can overtake the caller, whose next attempt lists the offsets again.
-        if (FetchResponse.recordsSize(answer) == 0) {
-            throw Errors.OFFSET_NOT_AVAILABLE.exception("offset %d of %s is not readable".formatted(offset, partition));
+        if (recordsByPartition.isEmpty()) {
+            var first = offsetsByPartition.entrySet().iterator().next();
+            throw Errors.OFFSET_NOT_AVAILABLE.exception(
+                    "offset %d of %s is not readable".formatted(first.getValue(), first.getKey()));
         }
-        return FetchResponse.recordsOrFail(answer);
+        return recordsByPartition;
     }
 
     private void limitTransferTime(long responseBytes, long durationMillis) {

@@ -9,20 +9,22 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 
 /** The last batches of one producer in one partition, which it reads backwards up to the last committed one. */
 final class ProducerTail {
     static final int FETCH_BYTES = 1 << 20;
     private static final long UNUSED_PRODUCER_ID = Long.MIN_VALUE;
 
-    private final FetchClient client;
-    private final LogPartition partition;
+    private final long startOffset;
     private final long producerId;
     private final Map<Short, Deque<OutgoingBatch>> abortedBatchesByEpoch = new HashMap<>();
     private short committedEpoch = RecordBatch.NO_PRODUCER_EPOCH;
@@ -39,17 +41,29 @@ final class ProducerTail {
     private short abortMarkerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
     private final Set<Long> otherProducerIds = new HashSet<>();
 
-    ProducerTail(FetchClient client, LogPartition partition, long producerId) {
-        this.client = client;
-        this.partition = partition;
+    /** The offsets from {@code firstOffset} to {@code windowEnd} are read forwards, and then a longer window before them. */
+    private long windowEnd;
+
+    private long windowLength = 2;
+    private long firstOffset;
+    private long fetchOffset;
+    private final List<RecordBatch> ownBatchesInWindow = new ArrayList<>();
+
+    ProducerTail(OffsetRange range, long producerId) {
+        startOffset = range.start();
         this.producerId = producerId;
+        openWindow(range.end());
     }
 
-    /** Returns at least the producers that have a marker in {@code range} from {@code minMillis} on. */
-    static Set<Long> readProducerIds(FetchClient client, LogPartition partition, OffsetRange range, long minMillis) {
-        ProducerTail tail = new ProducerTail(client, partition, UNUSED_PRODUCER_ID);
-        tail.readBackwards(range, minMillis);
-        return tail.otherProducerIds;
+    /** Returns, for each partition, at least the producers that have a marker in its range from {@code minMillis} on. */
+    static Map<LogPartition, Set<Long>> readProducerIds(
+            FetchClient client, Map<LogPartition, OffsetRange> ranges, long minMillis) {
+        Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
+        ranges.forEach((partition, range) -> tails.put(partition, new ProducerTail(range, UNUSED_PRODUCER_ID)));
+        readBackwards(client, tails, minMillis);
+        Map<LogPartition, Set<Long>> producerIds = new HashMap<>();
+        tails.forEach((partition, tail) -> producerIds.put(partition, tail.otherProducerIds));
+        return producerIds;
     }
 
     /** Makes {@link #readBackwards} treat the batches without a marker as aborted. */
@@ -57,13 +71,26 @@ final class ProducerTail {
         nextMarker = ControlRecordType.ABORT;
     }
 
-    /** Also stops at another producer's marker from before {@code minMillis}. Brokers set the timestamps of markers. */
-    void readBackwards(OffsetRange range, long minMillis) {
-        long end = range.end();
-        for (long length = 2;
-                end > range.start() && committedEpoch < 0 && earliestOtherMarkerMillis >= minMillis;
-                length *= 4) {
-            end = readRange(Math.max(range.start(), end - length), end);
+    /**
+     * Reads all {@code tails} with shared requests. Each also stops at another producer's marker from before {@code
+     * minMillis}. Brokers set the timestamps of markers.
+     */
+    static void readBackwards(FetchClient client, Map<LogPartition, ProducerTail> tails, long minMillis) {
+        Map<LogPartition, Long> offsets = new LinkedHashMap<>();
+        tails.forEach((partition, tail) -> {
+            if (tail.windowEnd > tail.startOffset) {
+                offsets.put(partition, tail.fetchOffset);
+            }
+        });
+        while (!offsets.isEmpty()) {
+            client.fetchUncommitted(offsets, FETCH_BYTES).forEach((partition, records) -> {
+                ProducerTail tail = Objects.requireNonNull(tails.get(partition));
+                if (tail.addRecords(records, minMillis)) {
+                    offsets.put(partition, tail.fetchOffset);
+                } else {
+                    offsets.remove(partition);
+                }
+            });
         }
     }
 
@@ -100,30 +127,37 @@ final class ProducerTail {
         return abortedBatchesByEpoch.computeIfAbsent(epoch, _ -> new ArrayDeque<>());
     }
 
-    /** Returns the first offset that was read, which a batch can extend below {@code start}. */
-    private long readRange(long start, long end) {
-        List<RecordBatch> ownBatches = new ArrayList<>();
-        long firstOffset = start;
-        long offset = start;
-        while (offset < end) {
-            for (RecordBatch batch :
-                    client.fetchUncommitted(partition, offset, FETCH_BYTES).batches()) {
-                firstOffset = Math.min(firstOffset, batch.baseOffset());
-                offset = batch.nextOffset();
-                if (batch.producerId() == producerId && offset <= end) {
-                    ownBatches.add(batch);
-                } else if (batch.producerId() != producerId && batch.isControlBatch()) {
-                    otherProducerIds.add(batch.producerId());
-                    earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
-                }
+    private void openWindow(long end) {
+        windowEnd = end;
+        firstOffset = Math.max(startOffset, end - windowLength);
+        fetchOffset = firstOffset;
+        windowLength *= 4;
+        ownBatchesInWindow.clear();
+    }
+
+    /** Processes the {@code records} at {@code fetchOffset}, and returns true if it needs another fetch. */
+    private boolean addRecords(Records records, long minMillis) {
+        for (RecordBatch batch : records.batches()) {
+            // A batch can begin below the window.
+            firstOffset = Math.min(firstOffset, batch.baseOffset());
+            fetchOffset = batch.nextOffset();
+            if (batch.producerId() == producerId && fetchOffset <= windowEnd) {
+                ownBatchesInWindow.add(batch);
+            } else if (batch.producerId() != producerId && batch.isControlBatch()) {
+                otherProducerIds.add(batch.producerId());
+                earliestOtherMarkerMillis = Math.min(earliestOtherMarkerMillis, batch.maxTimestamp());
             }
         }
-        for (RecordBatch batch : ownBatches.reversed()) {
+        if (fetchOffset < windowEnd) {
+            return true;
+        }
+        for (RecordBatch batch : ownBatchesInWindow.reversed()) {
             if (committedEpoch < 0) {
                 prependBatch(batch);
             }
         }
-        return firstOffset;
+        openWindow(firstOffset);
+        return windowEnd > startOffset && committedEpoch < 0 && earliestOtherMarkerMillis >= minMillis;
     }
 
     private void prependBatch(RecordBatch batch) {

@@ -108,10 +108,8 @@ final class TailFinder {
     }
 
     private void scanMarkers(long minMillis) {
-        listReadableRanges(partitions)
-                .forEach((partition, range) -> producerIdsByPartition.put(
-                        partition,
-                        ProducerTail.readProducerIds(new FetchClient(session), partition, range, minMillis)));
+        producerIdsByPartition.putAll(
+                ProducerTail.readProducerIds(new FetchClient(session), listReadableRanges(partitions), minMillis));
         scanStartMillis = minMillis;
     }
 
@@ -121,13 +119,13 @@ final class TailFinder {
                 partitions.stream().filter(written::contains).toList();
         Map<LogPartition, ProducerTail> tails = new LinkedHashMap<>();
         listReadableRanges(existing).forEach((partition, range) -> {
-            ProducerTail tail = new ProducerTail(new FetchClient(session), partition, status.producerId());
+            ProducerTail tail = new ProducerTail(range, status.producerId());
             if (status.isAborting()) {
                 tail.expectAbortMarker();
             }
-            tail.readBackwards(range, minMillis);
             tails.put(partition, tail);
         });
+        ProducerTail.readBackwards(new FetchClient(session), tails, minMillis);
         return tails;
     }
 

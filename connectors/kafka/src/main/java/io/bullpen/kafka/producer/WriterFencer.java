@@ -115,23 +115,39 @@ public final class WriterFencer {
             request.data.setTransactionTimeoutMs(TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
             requests.put(id, request);
         }
+        // The writer of an unchecked ID is fenced. Marking it again would make every other fencer repeat its check.
+        List<TransactionStatus> unchecked =
+                statuses.stream().filter(TransactionStatus::isUnchecked).toList();
+        unchecked.forEach(status -> requests.remove(status.transactionalId()));
         Map<String, Integer> expectedEpochs = statuses.stream()
                 .collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));
         Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
+        if (!unchecked.isEmpty()) {
+            // Kafka also accepts the previous epoch, as a retry, so the request alone would not detect a repair.
+            new TransactionInspector(session).describeTransactions(coordinators).stream()
+                    .filter(unchecked::contains)
+                    .forEach(status -> confirmations.put(
+                            status.transactionalId(),
+                            buildConfirmation(status.transactionalId(), status.producerId(), status.epoch())));
+        }
         try {
             incrementEpochs(coordinators, requests, (id, response) -> {
                 if (!unrepairedIds.contains(id)
                         && (response.producerEpoch() == expectedEpochs.getOrDefault(id, 0)
                                 || statusAge.getElapsedMillis() < MIN_SPLIT_MILLIS)) {
-                    InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
-                    request.data.setProducerId(response.producerId()).setProducerEpoch(response.producerEpoch());
-                    confirmations.put(id, request);
+                    confirmations.put(id, buildConfirmation(id, response.producerId(), response.producerEpoch()));
                 }
             });
         } finally {
             // One busy ID must not make the next attempt search the log for all the others.
             incrementEpochs(coordinators, confirmations, (id, _) -> pendingIds.remove(id));
         }
+    }
+
+    private static InitProducerIdRequest.Builder buildConfirmation(String transactionalId, long producerId, short epoch) {
+        InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(transactionalId);
+        request.data.setProducerId(producerId).setProducerEpoch(epoch);
+        return request;
     }
 
     private boolean hasStalled(TransactionStatus unfinished) {

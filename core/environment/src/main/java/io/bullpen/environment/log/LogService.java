@@ -49,7 +49,7 @@ public interface LogService extends AutoCloseable {
     /**
      * Ends the open transactions of {@code transactionalIds}, and makes their existing writers fail. Afterwards each
      * transaction is committed in all or none of {@code atomicTopics}, even if a crash of the log had split it. That requires
-     * a transaction with several topics to write to the first of them.
+     * a transaction with several topics to write to the first of them. Canceling the future stops the fencing, as a crash would.
      *
      * @param parser applies to the records of the first topic
      */

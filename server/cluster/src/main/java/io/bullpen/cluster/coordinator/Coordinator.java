@@ -65,6 +65,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
+    /** Only prevents an overflow. A successor starts the preparation again, so the timeout must exceed any duration. */
+    private static final int MAX_PREPARATION_DOUBLINGS = 32;
+
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
     private final QuerySupervisor supervisor;
@@ -295,7 +298,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                                 statistics,
                                 supervisor,
                                 FIRST_HEARTBEAT_TIMEOUT_MILLIS << Math.min(silentTermCount, MAX_TIMEOUT_DOUBLINGS),
-                                PREPARATION_TIMEOUT_MILLIS << Math.min(stalledTermCount, MAX_TIMEOUT_DOUBLINGS));
+                                PREPARATION_TIMEOUT_MILLIS << Math.min(stalledTermCount, MAX_PREPARATION_DOUBLINGS));
                         newTerm.addCloseAction(() -> {
                             silentTermCount = elected.hasHeardFromWorker() ? 0 : silentTermCount + 1;
                             stalledTermCount = elected.hasStalledPreparation() ? stalledTermCount + 1 : 0;

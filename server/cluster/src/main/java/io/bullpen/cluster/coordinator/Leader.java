@@ -86,7 +86,7 @@ final class Leader {
         generations = new GenerationManager(
                 term,
                 membership,
-                new RecoveryReader(environment.log(), environment.namespace(), isolator),
+                new RecoveryReader(environment.log(), environment.namespace(), isolator, term),
                 sender,
                 this::startNextTransaction);
         String address = environment.transport().getAddress();

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Prepares generations from the position topic. */
-public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator isolator)
+public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator isolator, Scope term)
         implements GenerationPreparer {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryReader.class);
 
@@ -35,8 +35,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
         CompletableFuture<FencingResult> fenced = next.tasks().isEmpty()
                 ? SystemTopics.createCheckpointTopic(log, namespace, dataflow.id())
                         .thenApply(_ -> FencingResult.COMPLETE)
-                : new GenerationWriters(log, namespace)
-                        .fenceWriters(catalog, dataflow)
+                : term.cancelOnClose(new GenerationWriters(log, namespace).fenceWriters(catalog, dataflow))
                         .thenApply(fencing -> {
                             LOGGER.info("Fenced the writers of dataflow {}", dataflow.id());
                             return fencing;

@@ -5,6 +5,7 @@ import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.WriterIdParser;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,12 +59,12 @@ public final class StalledWriterFencer {
 
     /** Fencing erases the record of an abort, so a later call would commit what hangs in a topic outside {@code topics}. */
     private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
-        return log.fenceWriters(
+        return term.cancelOnClose(log.fenceWriters(
                         writerIds,
-                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList())
+                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList(), WriterIdParser.NONE))
                 .thenAcceptAsync(
-                        unavailableTopics -> {
-                            if (unavailableTopics.isEmpty()) {
+                        result -> {
+                            if (result.unavailableTopics().isEmpty()) {
                                 fencedWriterIds.add(writerIds);
                             }
                         },
