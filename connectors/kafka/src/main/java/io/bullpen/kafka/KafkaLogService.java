@@ -440,10 +440,10 @@ public final class KafkaLogService implements LogService {
                 session.submitOperation(action + " on Kafka at " + bootstrapServers, () -> operation.apply(session));
         var _ = cancellation.thenRun(() -> submitted.cancel(false));
         return submitted.whenComplete((_, _) -> {
-                    if (submitted.isCancelled() || !idleSessions.offer(session)) {
-                        session.close();
-                    }
-                });
+            if (submitted.isCancelled() || !idleSessions.offer(session)) {
+                session.close();
+            }
+        });
     }
 
     private <T> CompletableFuture<T> adaptFuture(String action, KafkaFuture<T> future) {

@@ -124,11 +124,12 @@ public final class WriterFencer {
         Map<String, InitProducerIdRequest.Builder> confirmations = new LinkedHashMap<>();
         if (!unchecked.isEmpty()) {
             // Kafka also accepts the previous epoch, as a retry, so the request alone would not detect a repair.
-            new TransactionInspector(session).describeTransactions(coordinators).stream()
-                    .filter(unchecked::contains)
-                    .forEach(status -> confirmations.put(
-                            status.transactionalId(),
-                            buildConfirmation(status.transactionalId(), status.producerId(), status.epoch())));
+            new TransactionInspector(session)
+                    .describeTransactions(coordinators).stream()
+                            .filter(unchecked::contains)
+                            .forEach(status -> confirmations.put(
+                                    status.transactionalId(),
+                                    buildConfirmation(status.transactionalId(), status.producerId(), status.epoch())));
         }
         try {
             incrementEpochs(coordinators, requests, (id, response) -> {
@@ -144,7 +145,8 @@ public final class WriterFencer {
         }
     }
 
-    private static InitProducerIdRequest.Builder buildConfirmation(String transactionalId, long producerId, short epoch) {
+    private static InitProducerIdRequest.Builder buildConfirmation(
+            String transactionalId, long producerId, short epoch) {
         InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(transactionalId);
         request.data.setProducerId(producerId).setProducerEpoch(epoch);
         return request;

@@ -61,7 +61,8 @@ public final class StalledWriterFencer {
     private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
         return term.cancelOnClose(log.fenceWriters(
                         writerIds,
-                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList(), WriterIdParser.NONE))
+                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList(),
+                        WriterIdParser.NONE))
                 .thenAcceptAsync(
                         result -> {
                             if (result.unavailableTopics().isEmpty()) {

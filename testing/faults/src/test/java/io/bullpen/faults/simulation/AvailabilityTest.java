@@ -97,7 +97,7 @@ class AvailabilityTest {
                         () -> cluster.findLeader().isPresent()
                                 && getGeneration() > generation
                                 && getDataflow().generation().active(),
-                        6 * fencingMillis))
+                        6L * fencingMillis))
                 .as("activation of the next generation")
                 .isTrue();
     }
