@@ -10,3 +10,5 @@
 Ties of `ORDER BY` and `DISTINCT ON` between keys stay unspecified, as in PostgreSQL. `OVER` does not apply to stored rows.
 
 Cost: the statement also fails if the topic happens to have one key, or if the key is not among the result columns.
+
+With the fix reverted, the test fails: the statement is accepted.

@@ -12,6 +12,6 @@ the last window that has begun, or the minimum over the inputs of a union or joi
 
 Cost: `ASOF` and left joins without a delay now also read their records twice, and return no such rows beyond a silent right stream, like a standing query.
 
-The frontier of a stream is the maximum over its partitions. So a record of a lagging partition, or one within the lateness, can still contradict the last rows.
+[N180](N180-preview-join-ignores-watermark.md) has since made the joins wait for the watermark, instead of the newest record.
 
-Two tests expected unmatched rows beyond the right stream. `previewsAnUnmatchedRowOnceTheNewestRecordEndsItsInterval` now ends the interval with a quote, and `DocumentedExamplesTest` takes the limit from the right stream.
+Two tests expected unmatched rows beyond the right stream. `previewsAnUnmatchedRowOnceTheWatermarkPassesItsInterval` now ends the interval with a quote, and `DocumentedExamplesTest` takes the limit from the right stream.

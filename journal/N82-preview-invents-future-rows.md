@@ -10,5 +10,5 @@ To emit its open windows, a preview or a range without an end advances the water
 
 Cost: such a statement reads its records twice, and all of them before its first row. The probes of `PreviewRange` would be cheaper, but can see only late records.
 
-Three tests expected such rows, and were changed. `previewsTheRowsThatAJoinStillHolds` is now `previewsAnUnmatchedRowOnceTheNewestRecordEndsItsInterval`, `DocumentedExamplesTest` stops the reference's watermark for
+Three tests expected such rows, and were changed. `previewsTheRowsThatAJoinStillHolds` is now `previewsAnUnmatchedRowOnceTheWatermarkPassesItsInterval`, `DocumentedExamplesTest` stops the reference's watermark for
 those examples, and `joinsAReferenceTableAtTheEventTimeOfItsLeftSide` has a record after the delay.

@@ -1,12 +1,19 @@
 // ConsoleBrowserTest has paused the producers of partitions 2 and 3.
 import assert from "node:assert/strict";
-import { testPage, waitForText } from "./browser.js";
+import { runScript, testPage, waitForText } from "./browser.js";
 
 const STALL = "partitions 2, 3 of trades have held the output";
 
 testPage("paused partitions are marked", "watermarks", async (page) => {
   await waitForText(page, "tr:has(.badge:text('blocking')) td:nth-child(3)", /^2$/);
   await waitForText(page, "tr:has(.badge:text('silent')) td:nth-child(3)", /^3$/);
+});
+
+testPage("subscription reports that its query has stalled", "sql", async (page) => {
+  await runScript(page, "SUBSCRIBE bars");
+  await waitForText(page, "[role=status]", `The query bars is stalled: ${STALL}`);
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.getByText(STALL).waitFor({ state: "hidden" });
 });
 
 testPage("every page fits 390 pixels", "", async (page) => {

@@ -330,4 +330,33 @@ class PreparedStatementTest {
         keepsTheInferredType("SELECT IF(9007199254740993 IN (?, 1E0), 1, 0)", "9007199254740992", BigDecimal.ZERO);
         keepsTheInferredType("SELECT IF(9007199254740993 IN (?, 1E0), 1, 0)", "9007199254740993", BigDecimal.ONE);
     }
+
+    /** As in PostgreSQL 15, an undeclared parameter is a text constant there, and not a column index. */
+    @Test
+    void selectsOneDistinctRowByAnUndeclaredParameter() throws SQLException {
+        execute("INSERT INTO t (i) VALUES (8)");
+        String sql = "SELECT COUNT(*) FROM (SELECT DISTINCT ON (?) i FROM t)";
+
+        assertThat(connection.prepareStatement(sql).getParameterMetaData().getParameterTypeName(1))
+                .isEqualTo("text");
+        keepsTheInferredType(sql, "1", BigDecimal.ONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            EXTRACT(EPOCH FROM ts) >= ?                       | numeric
+            ? < DATE_PART('second', ts)                       | numeric
+            EXTRACT(EPOCH FROM ts) - i BETWEEN ? AND 20000000 | numeric
+            EXTRACT(HOUR FROM ts) = ?                         | int8
+            EXTRACT(EPOCH FROM ts) / ? > 0                    | int8
+            """)
+    void describesABoundOnExtractedSecondsAsNumeric(String condition, String expectedType) throws SQLException {
+        infersTheCommonTypeOfTheOtherOperands(condition, expectedType);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1577874030, 1", "1577874030.5, 0", "1577874029.5, 1"})
+    void comparesAnEpochWithAFractionalBound(String bound, BigDecimal expectedCount) throws SQLException {
+        keepsTheInferredType("SELECT COUNT(*) FROM t WHERE EXTRACT(EPOCH FROM ts) >= ?", bound, expectedCount);
+    }
 }

@@ -19,8 +19,8 @@ public sealed interface Result {
         }
     }
 
-    /** A {@code SUBSCRIBE} without its {@code FROM} clause, and the position before its first row. */
-    record Subscription(String sql, String position) {}
+    /** A {@code SUBSCRIBE} to {@code query} without its {@code FROM} clause, and the position before its first row. */
+    record Subscription(String query, String sql, String position) {}
 
     /** The lines of {@code COPY TO STDOUT}, each with its line terminator. */
     record CopyOut(int columnCount, Optional<String> header, ResultCursor<String> lines) implements Result {}

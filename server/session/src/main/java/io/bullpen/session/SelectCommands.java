@@ -129,7 +129,7 @@ final class SelectCommands {
             }
             return new Result.Rows(
                     filter == null ? rows : LocalSelect.filterRows(rows, columns, filter),
-                    new Result.Subscription(sql, committed.formatPosition()));
+                    new Result.Subscription(statement.query(), sql, committed.formatPosition()));
         });
     }
 

@@ -10,6 +10,7 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
@@ -388,6 +389,7 @@ class CompleteAnswersTest extends SessionFixture {
     void joinsAReferenceTableAtTheEventTimeOfItsLeftSide() throws InterruptedException {
         appendTrade(0, ORIGIN_MILLIS + 10_000);
         appendTrade(0, ORIGIN_MILLIS + 16_000);
+        appendHeartbeat("trades", 1, toNanos(ORIGIN_MILLIS + 16_000));
         execute(CREATE_SYMBOLS + "; INSERT INTO symbols VALUES ('A', 'old', 1)");
         var change = new ReferenceEntry.Change(
                 toNanos(ORIGIN_MILLIS + 12_000), false, List.of(), List.of(List.of("A", "new", "1")));
@@ -406,6 +408,7 @@ class CompleteAnswersTest extends SessionFixture {
         for (int second : List.of(0, 3, 10)) {
             appendTrade(second % 2, ORIGIN_MILLIS + second * 1000L);
         }
+        appendHeartbeat("trades", 1, toNanos(ORIGIN_MILLIS + 10_000));
         String filled = """
                 SELECT window_start AS t, window_time, COUNT(*) AS n
                 FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '2' SECOND, GAP_FILL => INTERVAL '1' MINUTE)
@@ -422,5 +425,58 @@ class CompleteAnswersTest extends SessionFixture {
         assertThat(queryRows("SELECT n FROM (%s) %s".formatted(nested, clause))).containsExactly("6");
         assertThat(queryRows("SELECT n FROM (%s) %s".formatted(unmatched, clause)))
                 .containsExactly("3");
+    }
+
+    @Test
+    void keepsTheIntegerTypeThatAnotherUseRequiresOfAnEpochBound() {
+        var parameters = new StatementParameters(control.catalog)
+                .inferParameters(
+                        "SELECT 1 FROM trades WHERE EXTRACT(EPOCH FROM ts) >= $1 AND ts < TO_TIMESTAMP_LTZ($1, 0)");
+
+        assertThat(parameters.getFirst().type().isInteger()).isTrue();
+    }
+
+    @Test
+    void sortsByAnAliasOfTwoSpellingsOfOneColumn() throws InterruptedException {
+        execute("CREATE TABLE numbers (n INT PRIMARY KEY); INSERT INTO numbers VALUES (1), (2)");
+
+        for (String term : List.of("z", "z + 0", "z + n")) {
+            assertThat(queryRows("SELECT r.n AS z, n AS z, * FROM numbers r ORDER BY %s DESC".formatted(term), "z"))
+                    .containsExactly("2", "1");
+            assertFails(
+                    "SELECT a.n AS z, b.n AS z FROM numbers a JOIN numbers b ON b.n = 3 - a.n ORDER BY "
+                            + term.replace("n", "a.n"),
+                    SqlState.AMBIGUOUS_COLUMN,
+                    "\"z\"");
+        }
+    }
+
+    @Test
+    void failsAtARegistryErrorOnlyIfItNeedsTheRecord() throws InterruptedException {
+        topics.ensureTopic("quotes", 1);
+        execute(CREATE_TRADES
+                .replace("trades", "quotes")
+                .replace("'0.2'", "'0'")
+                .replace("'json'", "'avro-confluent', 'schema-registry-url' = 'http://localhost'"));
+        topics.getRegistry().registerSchema("quotes-value", """
+                {"type":"record","name":"T","fields":[{"name":"symbol","type":"string"},
+                 {"name":"ts","type":{"type":"long","logicalType":"timestamp-millis"}}]}""");
+        // The event time is index / 2 milliseconds. No probe of a preview reads record 50, which has schema 2.
+        for (int index = 0; index < 100; index++) {
+            appendValue("quotes", 0, "\0\0\0\0%c\2A%c".formatted(index == 50 ? 2 : 1, index / 2 * 2));
+        }
+        topics.getRegistry().hideIds(id -> {
+            if (id == 2) {
+                throw new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "schema 2 is refused");
+            }
+            return false;
+        });
+        String range = "SELECT symbol FROM quotes WHERE ts < '1970-01-01 00:00:00.%s'";
+
+        assertThat(queryRows("SELECT symbol FROM quotes LIMIT 48")).hasSize(48);
+        assertThat(queryRows(range.formatted("024"))).hasSize(48);
+        for (String select : List.of("SELECT symbol FROM quotes LIMIT 49", range.formatted("025"))) {
+            assertThatThrownBy(() -> queryRows(select)).hasMessageContaining("schema 2 is refused");
+        }
     }
 }

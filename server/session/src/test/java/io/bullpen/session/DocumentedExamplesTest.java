@@ -140,6 +140,12 @@ class DocumentedExamplesTest extends SessionFixture {
                 appendRow("cancels", id, timeNanos);
             }
         }
+        // The heartbeats make the time of the newest record final.
+        for (String stream : List.of("trades", "quotes", "cancels")) {
+            long watermarkNanos = rowsByStream.get(stream).getLast().timeNanos() + 1;
+            appendHeartbeat(stream, 0, watermarkNanos);
+            appendHeartbeat(stream, 1, watermarkNanos);
+        }
     }
 
     /** The last of {@code values} is the event time. */

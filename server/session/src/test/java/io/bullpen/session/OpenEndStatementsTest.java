@@ -13,6 +13,8 @@ class OpenEndStatementsTest extends SessionFixture {
             SELECT o.ts AS t, o.id AS n FROM orders o LEFT JOIN %s f
             ON o.id = f.id AND f.ts BETWEEN o.ts AND o.ts + INTERVAL '%d' SECOND
             """;
+    private static final String AS_OF_JOIN =
+            "SELECT o.ts AS t, o.id AS n FROM orders o ASOF JOIN quotes q ON o.symbol = q.symbol AND o.ts >= q.ts";
     private static final String UNION = "(SELECT * FROM fills UNION ALL SELECT * FROM cancels)";
 
     @BeforeEach
@@ -113,6 +115,68 @@ class OpenEndStatementsTest extends SessionFixture {
                 "1");
     }
 
+    @Test
+    void omitsRowsThatARecordWithinTheLatenessCanContradict() throws InterruptedException {
+        createQuotes(1, 10);
+        appendRecords("orders", 5, 9, 10, 15);
+        appendRecord("quotes", 0, 0);
+        appendRecord("quotes", 0, 20);
+
+        assertRows(JOIN.formatted("quotes", 0), "5", "9");
+        assertRows(AS_OF_JOIN, "5", "9");
+    }
+
+    @Test
+    void omitsRowsThatALaggingPartitionCanContradict() throws InterruptedException {
+        createQuotes(2, 0);
+        appendRecords("orders", 5, 20, 40);
+        appendRecord("quotes", 0, 0);
+        appendRecord("quotes", 0, 40);
+
+        assertRows(JOIN.formatted("quotes", 1), "40");
+        assertThat(notices).anyMatch(notice -> notice.contains("partition 1 has no watermark"));
+
+        appendRecord("quotes", 1, 10);
+        assertRows(JOIN.formatted("quotes", 1), "5", "40");
+        assertRows(AS_OF_JOIN, "5");
+        assertThat(notices).anyMatch(notice -> notice.contains("partition 1 has the watermark 2027-01-07 23:00:10"));
+    }
+
+    @Test
+    void ignoresIdlePartitionsUnlessAStandingQueryRecordsTheirAdvances() throws InterruptedException {
+        createQuotes(4, 0);
+        execute("ALTER TABLE quotes SET ('idle-timeout' = '30 s')");
+        appendRecords("orders", 5, 20, 40);
+        appendRecord("quotes", 0, 0);
+        appendRecord("quotes", 1, 30);
+        appendRecord("quotes", 2, 50);
+
+        assertRows(AS_OF_JOIN, "5", "20");
+
+        execute("CREATE QUERY standing AS SELECT * FROM quotes");
+        assertRows(AS_OF_JOIN);
+    }
+
+    @Test
+    void startsAPreviewBeforeTheWatermarkOfTheRightStream() throws InterruptedException {
+        createQuotes(1, 2000);
+        for (int second = -5000; second <= 0; second++) {
+            appendRecord("orders", 0, second);
+            appendRecord("quotes", 0, second);
+        }
+
+        assertThat(queryRows("SELECT n FROM (%s) ORDER BY n DESC LIMIT 1".formatted(AS_OF_JOIN)))
+                .containsExactly("-2001");
+    }
+
+    private void createQuotes(int partitionCount, int latenessSeconds) throws InterruptedException {
+        topics.ensureTopic("quotes", partitionCount);
+        execute(CREATE_TRADES
+                .replace("trades", "quotes")
+                .replace("(symbol", "(id INT, symbol")
+                .replace("0.2", Integer.toString(latenessSeconds)));
+    }
+
     private static String buildFilledCounts(String source, String function, String intervals) {
         return """
                 WITH events AS (SELECT * FROM %s) SELECT window_start AS t, COUNT(*) AS n
@@ -128,10 +192,16 @@ class OpenEndStatementsTest extends SessionFixture {
         }
     }
 
+    /** Appends the records, and a heartbeat that makes the time of the last one final. */
     private void appendRecords(String stream, int... seconds) {
         for (int second : seconds) {
-            long timeMillis = Simulator.START_EPOCH_MILLIS + (second - 3600) * 1000L;
-            appendValue(stream, 0, "{\"id\":%d,\"symbol\":\"A\",\"ts\":%d}".formatted(second, timeMillis));
+            appendRecord(stream, 0, second);
         }
+        appendHeartbeat(stream, 0, toNanos((seconds[seconds.length - 1] - 3600) * 1000L) + 1);
+    }
+
+    private void appendRecord(String stream, int partition, int second) {
+        long timeMillis = Simulator.START_EPOCH_MILLIS + (second - 3600) * 1000L;
+        appendValue(stream, partition, "{\"id\":%d,\"symbol\":\"A\",\"ts\":%d}".formatted(second, timeMillis));
     }
 }

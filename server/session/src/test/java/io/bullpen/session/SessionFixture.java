@@ -17,6 +17,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.SideRecord;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
@@ -71,6 +72,12 @@ abstract class SessionFixture {
 
     void appendValue(String topic, int partition, String value) {
         topics.appendRecord(new LogPartition(topic, partition), null, ByteSlice.ofUtf8(value), Map.of());
+    }
+
+    void appendHeartbeat(String topic, int partition, long watermarkNanos) {
+        var header = ByteSlice.ofUtf8(Instant.EPOCH.plusNanos(watermarkNanos).toString());
+        topics.appendRecord(
+                new LogPartition(topic, partition), null, null, Map.of(RecordCursor.HEARTBEAT_HEADER, header));
     }
 
     /** Writes the side output that a dataflow commits for a late record. */

@@ -61,7 +61,8 @@ class SeveralStreamsStatementsTest extends SessionFixture {
         }
 
         assertThat(queryRows(SPREADS + " LIMIT 5")).containsExactly("1000");
-        assertThat(notices).last().asString().startsWith("the preview reads \"quotes\" and \"trades\"");
+        assertThat(notices.get(notices.size() - 2)).startsWith("the preview reads \"quotes\" and \"trades\"");
+        assertThat(notices.getLast()).endsWith("partition 0 has the watermark 2027-01-07 23:59:59.79");
     }
 
     @Test
@@ -75,16 +76,16 @@ class SeveralStreamsStatementsTest extends SessionFixture {
     }
 
     @Test
-    void previewsAnUnmatchedRowOnceTheNewestRecordEndsItsInterval() throws InterruptedException {
+    void previewsAnUnmatchedRowOnceTheWatermarkPassesItsInterval() throws InterruptedException {
         String preview = """
                 SELECT t.symbol, q.bid FROM trades t LEFT JOIN quotes q
                 ON t.symbol = q.symbol AND q.ts BETWEEN t.ts AND t.ts + INTERVAL '1' HOUR LIMIT 5""";
         appendTrade(0, -3_602_000);
         appendTrade(0, -1_000);
-        appendQuote("B", -2_001, 1);
+        appendQuote("B", -1_800, 1);
         assertThat(queryRows(preview)).isEmpty();
 
-        appendQuote("B", -2_000, 2);
+        appendQuote("B", -1_799, 2);
         assertThat(queryRows(preview)).containsExactly("A|NULL");
     }
 

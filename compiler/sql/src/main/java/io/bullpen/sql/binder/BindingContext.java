@@ -47,6 +47,9 @@ final class BindingContext {
     /** The terms of ORDER BY, by identity. Some are appended to the select list. */
     private final Set<SqlNode> sortTerms = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** The expression of each select item in its latest binding. */
+    private final IdentityHashMap<SqlNode, Expression> expressionsBySelectItem = new IdentityHashMap<>();
+
     private final @Nullable Instant statementTime;
     private int generatedNameCount;
     private int scanCount;
@@ -81,6 +84,16 @@ final class BindingContext {
 
     boolean isSortTerm(SqlNode item) {
         return sortTerms.contains(item);
+    }
+
+    void recordSelectItem(SqlNode item, Expression expression) {
+        expressionsBySelectItem.put(item, expression);
+    }
+
+    /** Returns true if two items of one select list have been bound to the same expression. */
+    boolean haveSameExpression(SqlNode firstItem, SqlNode secondItem) {
+        Expression first = expressionsBySelectItem.get(firstItem);
+        return first != null && first.equals(expressionsBySelectItem.get(secondItem));
     }
 
     boolean isAsOfJoin(SqlJoin join) {

@@ -18,7 +18,11 @@ final class Conditions {
     private Conditions() {}
 
     static Expression buildComparison(ScalarFunction function, Expression left, Expression right) {
-        return new Call(function, Coercions.promoteOperands("a comparison", left, right), SqlType.BOOLEAN);
+        List<Expression> operands = Coercions.promoteOperands(
+                "a comparison",
+                ParameterInference.resolveSecondsBound(left, right),
+                ParameterInference.resolveSecondsBound(right, left));
+        return new Call(function, operands, SqlType.BOOLEAN);
     }
 
     /** Builds AND or OR of one or more operands. */

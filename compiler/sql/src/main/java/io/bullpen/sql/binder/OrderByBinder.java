@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the ORDER BY of a SELECT that runs once. A term that its result columns cannot express becomes a further column. */
 final class OrderByBinder {
+    private final BindingContext context;
     private final SqlNodeList terms;
     private final SqlNode query;
     private final List<NamedExpression> columns;
@@ -32,6 +33,7 @@ final class OrderByBinder {
     private final List<SqlNode> missingTerms = new ArrayList<>();
 
     OrderByBinder(BindingContext context, SqlOrderBy ordered, LogicalPlan plan) {
+        this.context = context;
         terms = ordered.orderList;
         terms.stream().map(SqlNodes::unwrapSortTerm).forEach(context::markSortTerm);
         query = ordered.query instanceof SqlWith with ? with.body : ordered.query;
@@ -131,18 +133,19 @@ final class OrderByBinder {
         }
         Expression bound = binder.bindExpression(term, Coercions::requireStorable);
         if (query instanceof SqlSelect select) {
-            checkAliasesAreUnique(term, select.getSelectList());
+            checkAliasesAreUnique(context, term, select.getSelectList());
         }
         return bound;
     }
 
     /** The result columns do not show a repeated alias, because it gets a suffix. */
-    static void checkAliasesAreUnique(SqlNode term, SqlNodeList items) {
+    static void checkAliasesAreUnique(BindingContext context, SqlNode term, SqlNodeList items) {
         Map<String, SqlNode> itemsByAlias = new HashMap<>();
         for (SqlNode item : items) {
             if (containsAlias(term, SqlNodeList.of(item))) {
                 String alias = ((SqlCall) item).operand(1).toString();
-                if (!itemsByAlias.computeIfAbsent(alias, _ -> item).equalsDeep(item, Litmus.IGNORE)) {
+                SqlNode firstItem = itemsByAlias.computeIfAbsent(alias, _ -> item);
+                if (!firstItem.equalsDeep(item, Litmus.IGNORE) && !context.haveSameExpression(firstItem, item)) {
                     throw new QueryException(
                             SqlState.AMBIGUOUS_COLUMN,
                             "ORDER BY column \"%s\" is ambiguous; rename one of the result columns".formatted(alias));

@@ -2,8 +2,10 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.CastTarget;
@@ -42,6 +44,9 @@ public final class ParameterInference {
     /** The parameters that are cast only after their first use. */
     private final Set<Integer> laterCastNumbers = new HashSet<>();
 
+    /** The parameters that are compared with extracted seconds. They are numbers, unless another use requires a type. */
+    private final Set<Integer> secondsBoundNumbers = new HashSet<>();
+
     private ParameterInference() {}
 
     /** Returns an element for each of {@code $1} to {@code $n}. {@code binder} must bind a script without running it. */
@@ -58,6 +63,8 @@ public final class ParameterInference {
         if (!inference.laterCastNumbers.isEmpty()) {
             inference.widenLaterCasts(sql, parameterCount, binder);
         }
+        inference.secondsBoundNumbers.forEach(
+                number -> inference.parametersByNumber.putIfAbsent(number, InferredParameter.NUMBER));
         return IntStream.rangeClosed(1, parameterCount)
                 .mapToObj(number -> inference.parametersByNumber.getOrDefault(number, InferredParameter.TEXT))
                 .toList();
@@ -80,6 +87,30 @@ public final class ParameterInference {
                                 ? InferredParameter.ofText(requirement.sample())
                                 : requirement);
         return Literals.ofString(requirement.sample());
+    }
+
+    /**
+     * Returns a sample if {@code value} stands for a parameter that is compared with an integer {@code operand} of extracted seconds.
+     * Those are numeric in PostgreSQL, so clients pass fractions, which a driver would truncate for an integer parameter.
+     */
+    static Expression resolveSecondsBound(Expression value, Expression operand) {
+        Integer number = CURRENT.isBound() && value instanceof Literal literal
+                ? CURRENT.get().numbersByPlaceholder.get(literal)
+                : null;
+        if (number == null || CURRENT.get().textNumbers.contains(number) || !containsExtractedSeconds(operand)) {
+            return value;
+        }
+        CURRENT.get().secondsBoundNumbers.add(number);
+        return Literals.ofString(InferredParameter.NUMBER.sample());
+    }
+
+    private static boolean containsExtractedSeconds(Expression expression) {
+        if (!(expression instanceof Call call) || !call.type().isInteger()) {
+            return false;
+        }
+        return call.function() == ScalarFunction.EXTRACT
+                ? Stream.of("EPOCH", "SECOND").map(Literals::ofString).anyMatch(call.arguments()::contains)
+                : call.arguments().stream().anyMatch(ParameterInference::containsExtractedSeconds);
     }
 
     /** Binds {@code sql} again, so that a cast such as {@code $1::date} does not truncate the value of an earlier use. */

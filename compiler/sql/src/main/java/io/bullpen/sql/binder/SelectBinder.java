@@ -84,7 +84,7 @@ final class SelectBinder {
     private @Nullable SqlNode findSortItem(SqlIdentifier name) {
         SqlNode item = findAliasedItem(name);
         if (item != null) {
-            OrderByBinder.checkAliasesAreUnique(name, select.getSelectList());
+            OrderByBinder.checkAliasesAreUnique(context, name, select.getSelectList());
         }
         return item;
     }
@@ -191,8 +191,9 @@ final class SelectBinder {
 
     private List<NameScope.Field> expandItem(SqlNode item, int index, ExpressionBinder binder) {
         if (!(item instanceof SqlIdentifier star && star.isStar())) {
-            return List.of(new NameScope.Field(
-                    "", deriveName(item, index), binder.bindExpression(SqlNodes.unwrapCall(item, SqlKind.AS))));
+            Expression expression = binder.bindExpression(SqlNodes.unwrapCall(item, SqlKind.AS));
+            context.recordSelectItem(item, expression);
+            return List.of(new NameScope.Field("", deriveName(item, index), expression));
         }
         List<NameScope.Field> fields = input.scope().findFields(star);
         if (fields.isEmpty()) {

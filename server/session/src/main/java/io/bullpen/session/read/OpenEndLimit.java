@@ -2,6 +2,7 @@ package io.bullpen.session.read;
 
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
+import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -23,38 +24,75 @@ import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.sql.ValueText;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * A preview, or a range without an end, advances the watermark beyond the newest record to emit its open windows. This removes the
  * other results of that advance: those that rely on the absence of rows at a time that their input has not reached. They are filled
- * windows, unmatched left rows and the results of ASOF joins.
+ * windows, unmatched left rows and the results of ASOF joins. A filled window is like any open window, so it needs only the newest record.
+ * The joins need the watermark of their right input.
  */
 final class OpenEndLimit {
-    private final Map<String, Long> newestNanosByStream;
+    private final Map<String, StreamFrontier> frontiersByStream;
     private int markerCount;
 
-    private OpenEndLimit(Map<String, Long> newestNanosByStream) {
-        this.newestNanosByStream = newestNanosByStream;
+    private OpenEndLimit(Map<String, StreamFrontier> frontiersByStream) {
+        this.frontiersByStream = frontiersByStream;
     }
 
     /** Reads {@code sources}, which are in the order of the streams of {@code plan}, once more unless it has no such results. */
-    static LogicalPlan limitPlan(LogicalPlan plan, List<PreviewSource> sources) throws InterruptedException {
+    static LogicalPlan limitPlan(LogicalPlan plan, List<PreviewSource> sources, Consumer<String> notices)
+            throws InterruptedException {
         if (plan.listNodes().stream().noneMatch(node -> node instanceof GapFillNode || awaitsMatches(node))) {
             return plan;
         }
-        Map<String, Long> newestNanosByStream = new HashMap<>();
+        Set<String> awaitedStreams = listAwaitedStreams(plan);
+        Map<String, StreamFrontier> frontiersByStream = new HashMap<>();
         for (int index = 0; index < sources.size(); index++) {
-            newestNanosByStream.put(
-                    plan.getStreams().get(index).name(), sources.get(index).findNewestNanos());
+            String stream = plan.getStreams().get(index).name();
+            StreamFrontier frontier = sources.get(index).findFrontier();
+            frontiersByStream.put(stream, frontier);
+            if (awaitedStreams.contains(stream) && frontier.lowestWatermark() != null) {
+                notices.accept(describeWatermark(stream, frontier.lowestWatermark()));
+            }
         }
         return new LogicalPlan(
-                (ProjectNode) new OpenEndLimit(newestNanosByStream).limitNode(plan.root()), plan.columns());
+                (ProjectNode) new OpenEndLimit(frontiersByStream).limitNode(plan.root()), plan.columns());
+    }
+
+    /** Returns the streams in the right input of a left or ASOF join. */
+    static Set<String> listAwaitedStreams(LogicalPlan plan) {
+        return plan.listNodes(StreamJoinNode.class).stream()
+                .filter(OpenEndLimit::awaitsMatches)
+                .flatMap(join -> listStreams(join.right()))
+                .collect(Collectors.toSet());
+    }
+
+    private static Stream<String> listStreams(LogicalNode node) {
+        return node instanceof ScanNode scan
+                ? Stream.of(scan.table().name())
+                : node.getInputs().stream().flatMap(OpenEndLimit::listStreams);
+    }
+
+    private static String describeWatermark(String stream, SourcePoint lowest) {
+        return "as in a standing query, unmatched rows and ASOF results wait for \"%s\", whose partition %d has %s"
+                .formatted(
+                        stream,
+                        lowest.partition(),
+                        lowest.watermarkNanos() == Long.MIN_VALUE
+                                ? "no watermark; produce a record or a heartbeat, or set 'idle-timeout'"
+                                : "the watermark " + ValueText.formatTimestamp(lowest.watermarkNanos()));
     }
 
     private static boolean awaitsMatches(LogicalNode node) {
@@ -82,12 +120,17 @@ final class OpenEndLimit {
                 aggregate.windowEnd(),
                 Stream.concat(aggregate.calls().stream(), Stream.of(marker)).toList(),
                 aggregate.awaitsInput());
-        long lastNanos = computeFrontierNanos(fill, Collections.max(newestNanosByStream.values()));
+        long newestNanos = frontiersByStream.values().stream()
+                .mapToLong(StreamFrontier::newestNanos)
+                .max()
+                .orElseThrow();
+        long lastNanos = computeFrontierNanos(fill, newestNanos, StreamFrontier::newestNanos);
         return limitUnmarkedRows(fill.withInputs(List.of(marked)), marker.toReference(), lastNanos);
     }
 
     private LogicalNode limitJoin(StreamJoinNode join, LogicalNode left, LogicalNode right) {
-        long lastNanos = shiftRightFrontier(join, computeFrontierNanos(join.right(), Long.MAX_VALUE));
+        long lastNanos = shiftRightFrontier(
+                join, computeFrontierNanos(join.right(), Long.MAX_VALUE, StreamFrontier::getFinalNanos));
         if (join.range().asOf()) {
             return new FilterNode(join.withInputs(List.of(left, right)), buildTimeLimit(lastNanos));
         }
@@ -126,14 +169,19 @@ final class OpenEndLimit {
      * Returns the time up to which the records so far give all results of {@code node}, including open windows.
      *
      * @param finishedNanos the frontier of an input that has reached the upper time bound of its predicates
+     * @param streamTime gives the frontier of a stream, except in the right input of a join that awaits matches
      */
-    private long computeFrontierNanos(LogicalNode node, long finishedNanos) {
-        List<Long> inputs = node.getInputs().stream()
-                .map(input -> computeFrontierNanos(input, finishedNanos))
-                .toList();
+    private long computeFrontierNanos(LogicalNode node, long finishedNanos, ToLongFunction<StreamFrontier> streamTime) {
+        List<Long> inputs = new ArrayList<>();
+        for (LogicalNode input : node.getInputs()) {
+            boolean isAwaited = awaitsMatches(node) && !inputs.isEmpty();
+            inputs.add(
+                    computeFrontierNanos(input, finishedNanos, isAwaited ? StreamFrontier::getFinalNanos : streamTime));
+        }
         long frontierNanos = switch (node) {
             case ScanNode scan ->
-                Objects.requireNonNull(newestNanosByStream.get(scan.table().name()));
+                streamTime.applyAsLong(Objects.requireNonNull(
+                        frontiersByStream.get(scan.table().name())));
             case WindowAggregateNode aggregate -> computeLastWindowNanos(aggregate.window(), inputs.getFirst());
             case RowTopNNode topN -> computeLastWindowNanos(topN.window(), inputs.getFirst());
             case SessionAggregateNode sessions -> addSaturated(inputs.getFirst(), sessions.gapNanos());

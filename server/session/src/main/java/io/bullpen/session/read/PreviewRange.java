@@ -11,6 +11,7 @@ import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -51,18 +52,26 @@ final class PreviewRange {
         this.probedNanos = new long[ranges.size()];
     }
 
-    /** The span ends at the newest row of the stream that is furthest behind, because it has rows of all streams. */
-    static List<PreviewRange> findRanges(List<PreviewInput> inputs, long spanNanos, long maxRecordCount)
+    /**
+     * The span ends at the newest row of the stream that is furthest behind, because it has rows of all streams. It also ends by the
+     * watermarks of the {@code awaitedStreams}, for which results wait.
+     */
+    static List<PreviewRange> findRanges(
+            List<PreviewInput> inputs, Set<String> awaitedStreams, long spanNanos, long maxRecordCount)
             throws InterruptedException {
         List<PreviewRange> ranges = inputs.stream().map(PreviewRange::new).toList();
+        long awaitedNanos = Long.MAX_VALUE;
         for (PreviewRange range : ranges) {
-            range.probePartitions(range.listPartitions(), PROBE_RECORDS);
+            long watermarkNanos = range.probePartitions(range.listPartitions(), PROBE_RECORDS);
+            if (watermarkNanos != NO_TIME && awaitedStreams.contains(range.table.name())) {
+                awaitedNanos = Math.min(awaitedNanos, watermarkNanos);
+            }
         }
         for (PreviewRange range : ranges) {
             range.maxEndNanos = ranges.stream()
                     .filter(other -> !other.equals(range) && other.newestNanos != NO_TIME)
                     .mapToLong(other -> other.newestNanos)
-                    .reduce(Long.MAX_VALUE, Math::min);
+                    .reduce(awaitedNanos, Math::min);
             range.extendRanges(spanNanos, maxRecordCount / ranges.size());
         }
         return ranges;
@@ -166,7 +175,8 @@ final class PreviewRange {
                                 > spanNanos + table.latenessNanos());
     }
 
-    private void probePartitions(List<Integer> partitions, long distance) throws InterruptedException {
+    /** Returns the lowest watermark that the probed records give. */
+    private long probePartitions(List<Integer> partitions, long distance) throws InterruptedException {
         List<OffsetRange> probes = new ArrayList<>(Collections.nCopies(ranges.size(), new OffsetRange(0, 0)));
         for (int partition : partitions) {
             OffsetRange retained = topic.offsets().get(partition);
@@ -183,6 +193,7 @@ final class PreviewRange {
                 probedNanos[partition] = source.getMaxTimeNanos(partition);
                 newestNanos = Math.max(newestNanos, probedNanos[partition]);
             }
+            return source.findLowestWatermark().watermarkNanos();
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
@@ -15,7 +17,10 @@ import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.sql.ValueText;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -43,6 +48,8 @@ final class PreviewSource implements AutoCloseable {
     private final long[] maxTimes;
     private int emptyFetchCount;
     private boolean hasAwaitedRegistry;
+    /** After a failed lookup, a schema is requested only for a record that holds back the watermark. */
+    private boolean hasLookupFailed;
 
     /**
      * Creates a source of the rows in {@code times}. If those have an end, it reads until the watermark has passed it.
@@ -99,10 +106,33 @@ final class PreviewSource implements AutoCloseable {
         return maxTimes[partition];
     }
 
-    /** Reads the ranges separately, without retaining rows, and returns the highest time of a row or below a watermark. */
-    long findNewestNanos() throws InterruptedException {
+    /**
+     * Returns the lowest watermark of a partition after the records so far. Only a standing query records the advances of {@code
+     * 'idle-timeout'}, so without one, the partitions that are further than that timeout behind the highest watermark count as idle.
+     */
+    SourcePoint findLowestWatermark() {
+        String table = input.table().name();
+        Long timeoutNanos = input.catalog().getStream(table).timing().idleTimeoutNanos();
+        long minNanos =
+                timeoutNanos == null || !input.catalog().listDataflows(table).isEmpty()
+                        ? Long.MIN_VALUE
+                        : addSaturated(computeHighestWatermark(), -timeoutNanos);
+        return IntStream.range(0, watermarks.length)
+                .mapToObj(partition -> new SourcePoint(
+                        partition, reader.getNextOffsets()[partition], watermarks[partition].getNanos()))
+                .filter(point -> point.watermarkNanos() >= minNanos)
+                .min(Comparator.comparingLong(SourcePoint::watermarkNanos))
+                .orElseThrow();
+    }
+
+    private long computeHighestWatermark() {
+        return Arrays.stream(watermarks).mapToLong(PartitionWatermark::getNanos).reduce(Long.MIN_VALUE, Math::max);
+    }
+
+    /** Reads the ranges separately, without retaining rows, unless the times have an end. */
+    StreamFrontier findFrontier() throws InterruptedException {
         if (times.hasEnd()) {
-            return times.lastNanos();
+            return new StreamFrontier(times.lastNanos(), null);
         }
         try (var scan = new PreviewSource(
                 input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
@@ -112,15 +142,15 @@ final class PreviewSource implements AutoCloseable {
                 }
                 scan.fetchRows();
             }
-            long watermarkNanos = Arrays.stream(scan.watermarks)
-                    .mapToLong(PartitionWatermark::getNanos)
-                    .reduce(Long.MIN_VALUE + 1, Math::max);
-            return Arrays.stream(scan.maxTimes).reduce(watermarkNanos - 1, Math::max);
+            return new StreamFrontier(
+                    Arrays.stream(scan.maxTimes).reduce(addSaturated(scan.computeHighestWatermark(), -1), Math::max),
+                    scan.findLowestWatermark());
         }
     }
 
     void fetchRows() throws InterruptedException {
-        long threshold = rows.getByteCount() < READ_AHEAD_BYTES ? Long.MAX_VALUE : computeWatermark();
+        boolean isRetry = hasLookupFailed;
+        long threshold = rows.getByteCount() < READ_AHEAD_BYTES && !isRetry ? Long.MAX_VALUE : computeWatermark();
         IntPredicate selected =
                 partition -> !reader.isFinished(partition) && watermarks[partition].getNanos() <= threshold;
         emptyFetchCount = reader.fetchRecords(selected) ? 0 : emptyFetchCount + 1;
@@ -129,13 +159,22 @@ final class PreviewSource implements AutoCloseable {
             reader.skipToNextRecord();
             IntStream.range(0, watermarks.length).filter(selected).forEach(this::endBlockedPartition);
         }
+        Map<Integer, Long> deferredOffsets = new HashMap<>();
+        int previousPartition = -1;
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
             int partition = reader.getPartition();
-            if (watermarks[partition].applyRecord(classifyRecord(partition, record), record, classifier)
-                    == RecordClassifier.Kind.ROW) {
+            if (deferredOffsets.containsKey(partition)) {
+                continue;
+            }
+            RecordClassifier.Kind kind = classifyRecord(partition, record, isRetry && partition != previousPartition);
+            previousPartition = partition;
+            if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
+                deferredOffsets.put(partition, record.getOffset());
+            } else if (watermarks[partition].applyRecord(kind, record, classifier) == RecordClassifier.Kind.ROW) {
                 addRows(partition, record);
             }
         }
+        deferredOffsets.forEach(reader::seekPartition);
         skipFinalPartitions();
     }
 
@@ -169,7 +208,7 @@ final class PreviewSource implements AutoCloseable {
                 for (RecordCursor record = lateReader.readRecord(); record != null; record = lateReader.readRecord()) {
                     int partition = lateReader.getPartition();
                     if (lateRecords.contains(Position.toSequence(partition, record.getOffset()))
-                            && classifyRecord(partition, record) == RecordClassifier.Kind.ROW) {
+                            && classifyRecord(partition, record, /* isRequired= */ true) == RecordClassifier.Kind.ROW) {
                         addRows(partition, record);
                     }
                 }
@@ -218,23 +257,39 @@ final class PreviewSource implements AutoCloseable {
         }
     }
 
-    /** The staged chunk has dictionaries of its own, so the strings of omitted records are not retained. */
-    private RecordClassifier.Kind classifyRecord(int partition, RecordCursor record) throws InterruptedException {
+    /**
+     * The staged chunk has dictionaries of its own, so the strings of omitted records are not retained.
+     *
+     * @param isRequired true to throw an error of the registry, and false to return {@code UNKNOWN_SCHEMA} after one
+     */
+    private RecordClassifier.Kind classifyRecord(int partition, RecordCursor record, boolean isRequired)
+            throws InterruptedException {
         RecordClassifier.Kind kind =
                 classifier.classifyRecord(partition, record, stagedChunk.beginStaging(stagedChunk), 0);
-        if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
-            SortedSet<Integer> ids = collectUnknownSchemaIds(partition, record);
-            SchemaHistory found = lookUpSchemas(partition, ids);
-            // All records precede the statement, so one delay covers the lag of a registry's replica for all of them.
-            if (!found.missingSchemas().isEmpty() && !hasAwaitedRegistry) {
-                Thread.sleep(SchemaRecorder.CONFIRMATION_MILLIS);
-                hasAwaitedRegistry = true;
-                found = lookUpSchemas(partition, ids);
-            }
-            classifier.setHistory(classifier.getHistory().plus(found));
-            return classifyRecord(partition, record);
+        if (kind != RecordClassifier.Kind.UNKNOWN_SCHEMA || (hasLookupFailed && !isRequired)) {
+            return kind;
         }
-        return kind;
+        try {
+            addSchemas(partition, record);
+        } catch (QueryException e) {
+            if (isRequired) {
+                throw e;
+            }
+            hasLookupFailed = true;
+        }
+        return classifyRecord(partition, record, isRequired);
+    }
+
+    private void addSchemas(int partition, RecordCursor record) throws InterruptedException {
+        SortedSet<Integer> ids = collectUnknownSchemaIds(partition, record);
+        SchemaHistory found = lookUpSchemas(partition, ids);
+        // All records precede the statement, so one delay covers the lag of a registry's replica for all of them.
+        if (!found.missingSchemas().isEmpty() && !hasAwaitedRegistry) {
+            Thread.sleep(SchemaRecorder.CONFIRMATION_MILLIS);
+            hasAwaitedRegistry = true;
+            found = lookUpSchemas(partition, ids);
+        }
+        classifier.setHistory(classifier.getHistory().plus(found));
     }
 
     private SchemaHistory lookUpSchemas(int partition, SortedSet<Integer> ids) throws InterruptedException {
@@ -249,6 +304,9 @@ final class PreviewSource implements AutoCloseable {
     /** Returns the unknown schema IDs of {@code record} and some successors. It fetches them again, because a cursor cannot rewind. */
     private SortedSet<Integer> collectUnknownSchemaIds(int partition, RecordCursor record) throws InterruptedException {
         SortedSet<Integer> ids = new TreeSet<>(List.of(RecordClassifier.readSchemaId(record)));
+        if (hasLookupFailed) {
+            return ids;
+        }
         try (TopicReader successors = new TopicReader(input.topic(), ranges)) {
             successors.seekPartition(partition, record.getOffset());
             successors.fetchRecords(index -> index == partition);

@@ -54,7 +54,10 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         }
         // Twice the window size contains a whole window, however the windows are aligned.
         List<PreviewRange> ranges = PreviewRange.findRanges(
-                inputs, Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)), maxRecordCount);
+                inputs,
+                OpenEndLimit.listAwaitedStreams(plan),
+                Math.max(MIN_SPAN_NANOS, 2 * PreviewSteps.computeSpanNanos(plan)),
+                maxRecordCount);
         long startNanos = PreviewRange.seekStart(ranges, control, namespace, maxRecordCount);
         notices.accept(describeRanges(plan, ranges, startNanos));
         steps = new PreviewSteps(plan, startNanos, Long.MAX_VALUE);
@@ -62,7 +65,8 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         output = new LocalOutput(plan.columns(), ErrorRecord::failStatement);
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
         try {
-            dataflow = new LocalDataflow(OpenEndLimit.limitPlan(filtered, sources), startNanos, control.getCatalog());
+            dataflow = new LocalDataflow(
+                    OpenEndLimit.limitPlan(filtered, sources, notices), startNanos, control.getCatalog());
         } catch (InterruptedException | RuntimeException e) {
             sources.forEach(PreviewSource::close);
             throw e;

@@ -195,7 +195,7 @@ public final class Replay {
                 sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
             }
             LocalDataflow dataflow = LocalDataflow.createForReplay(
-                    outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources),
+                    outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources, notices),
                     startNanos,
                     control.getCatalog(),
                     firstNanos);

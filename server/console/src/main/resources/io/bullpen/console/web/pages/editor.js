@@ -1,4 +1,4 @@
-import { ANSWER_TIMEOUT_SECONDS, executeSql, fetchJson } from "../api.js";
+import { ANSWER_TIMEOUT_SECONDS, executeSql, fetchJson, fetchView } from "../api.js";
 import { createCatalogPanel } from "../catalog-panel.js";
 import { createBlock, createCard, createElement } from "../dom.js";
 import { ResultView } from "../result-view.js";
@@ -12,6 +12,7 @@ export function openEditor(initialSql, pageSignal) {
   const result = new ResultView();
   const messages = createElement("div", { className: "scroll", role: "log" });
   const interruptionNote = createElement("div", { className: "warning", role: "status" });
+  const queryStateNote = createElement("div", { className: "warning", role: "status" });
   const input = createSqlInput(initialSql, runScript, (hasSelection) => {
     runButton.textContent = hasSelection ? "Run selection" : "Run";
   });
@@ -71,6 +72,7 @@ export function openEditor(initialSql, pageSignal) {
     runningScript = script;
     stopButton.disabled = !script;
     interruptionNote.textContent = "";
+    queryStateNote.textContent = "";
   }
 
   async function showMessages(script, signal) {
@@ -84,6 +86,7 @@ export function openEditor(initialSql, pageSignal) {
       }
       interruptionNote.textContent = interruption ? `Reconnecting to continue after the last row: ${interruption}` : "";
       live ||= Boolean(subscription);
+      script.subscribedQuery ??= subscription?.query;
       if (rows) {
         // A subscription can resume with the columns of a replacement.
         if (shownColumns !== JSON.stringify(columns)) {
@@ -126,6 +129,18 @@ export function openEditor(initialSql, pageSignal) {
     if (outage) {
       throw new Error(outage);
     }
+    if (runningScript?.subscribedQuery) {
+      await showQueryState(runningScript);
+    }
+  }
+
+  async function showQueryState(script) {
+    const query = (await fetchView("queries", pageSignal)).find(({ name }) => name === script.subscribedQuery);
+    const text = query && query.state !== "running" ? `The query ${query.name} is ${query.state}: ${query.detail}` : "";
+    // An assignment of the same text would clear the user's selection.
+    if (script === runningScript && text !== queryStateNote.textContent) {
+      queryStateNote.textContent = text;
+    }
   }
 
   const renderTimer = setInterval(() => document.hidden || result.renderChanges(), RENDER_INTERVAL_MILLIS);
@@ -142,6 +157,7 @@ export function openEditor(initialSql, pageSignal) {
     createBlock("toolbar", runButton, stopButton, input.restoreButton, hint),
     messages,
     interruptionNote,
+    queryStateNote,
   );
   return {
     elements: [createBlock("editor-layout", createBlock("stack", editor, result.element), catalog.element)],
