@@ -171,7 +171,7 @@ final class SimulatedLogClient implements LogService {
     }
 
     private <T> CompletableFuture<T> sendLookup(String topic, Supplier<T> request) {
-        long delayMillis = log.getLookupDelayMillis(topic);
+        long delayMillis = Math.max(log.getLookupDelayMillis(topic), process.getLookupDelayMillis(topic));
         return delayMillis > 0
                 ? process.awaitDelay(delayMillis).thenCompose(_ -> sendRequest(request))
                 : sendRequest(request);

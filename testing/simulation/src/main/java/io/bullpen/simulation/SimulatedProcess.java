@@ -22,6 +22,7 @@ public final class SimulatedProcess {
     private boolean requestQuotaExceeded;
     private int maxFetchRecordCount = Integer.MAX_VALUE;
     private long delayedUntilMillis;
+    private boolean delaysLookups;
     private String delayedWriterPrefix = "";
     private long commitDelayMillis;
     private long disconnectedUntilMillis;
@@ -73,6 +74,17 @@ public final class SimulatedProcess {
     public void delayRequests(String prefix, long durationMillis) {
         delayedPrefix = prefix;
         delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
+        delaysLookups = false;
+    }
+
+    /** Is {@link #delayRequests}, and also delays the lookups of {@code topic}, as for a remote cluster that is unreachable. */
+    public void disconnectTopic(String topic, long durationMillis) {
+        delayRequests(topic, durationMillis);
+        delaysLookups = true;
+    }
+
+    long getLookupDelayMillis(String topic) {
+        return delaysLookups && topic.startsWith(delayedPrefix) ? delayedUntilMillis - simulator.getElapsedMillis() : 0;
     }
 
     /** Makes each fencing of a transactional ID that starts with {@code prefix} take {@code durationMillis}. */

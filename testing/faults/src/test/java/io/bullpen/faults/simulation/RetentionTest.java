@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
@@ -192,13 +193,7 @@ class RetentionTest extends ClusterFixture {
 
     @Test
     void keepsTheRecordsOfAStreamWhileAnotherIsUnreachable() {
-        log.ensureTopic("bids", 1);
-        execute("""
-                CREATE TABLE bids (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
-                WITH ('connector' = 'kafka', 'topic' = 'bids', 'format' = 'json')""");
-        execute(
-                "CREATE QUERY names AS SELECT name, event_time FROM events UNION ALL SELECT name, event_time FROM bids");
-        runFeed(2000);
+        createUnionWithBids();
         log.enforceRetention("events", 30_000, -1);
         cluster.getProcess("coordinator").delayRequests("bids", 600_000);
         appendBid();
@@ -353,6 +348,91 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
+    @Test
+    void keepsTheRecordsThatExpireWhileTheLeaseHolderCannotReachTheSource() {
+        log.enforceRetention("events", 60_000, -1);
+        cluster.getProcess("coordinator").kill();
+        runFeed(20_000);
+        cluster.startWorker("second", 2);
+        runFeed(10_000);
+        cluster.getProcess("worker").disconnectTopic("events", 600_000);
+        runFeed(120_000);
+
+        restartNodes();
+        runFeed(20_000);
+
+        assertNothingIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void keepsTheRecordsOfAStreamWhileNoCoordinatorRunsAndNoWorkerReachesAnother(int addedWorkerCount) {
+        createUnionWithBids();
+        log.enforceRetention("events", 30_000, -1);
+        cluster.getProcess("coordinator").kill();
+        IntStream.range(0, addedWorkerCount).forEach(index -> cluster.startWorker("added-" + index, 2));
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).disconnectTopic("bids", 600_000));
+        appendBid();
+        runFeed(150_000);
+
+        restartNodes();
+        runFeed(15_000);
+        appendBid();
+        runFeed(5000);
+
+        assertThat(getProgress("names").formatState()).isEqualTo("running");
+        assertNothingIsLost();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N185", message = "but was: \"failed\"")
+    void keepsTheRecordsThatExpireWhileOnlyTheLeaderCannotReachTheSource() {
+        log.enforceRetention("events", 60_000, -1);
+        cluster.getProcess("coordinator").disconnectTopic("events", 600_000);
+        for (int second = 0; second < 120; second++) {
+            appendEvent(0, 0);
+            simulator.runFor(1000);
+        }
+
+        restartNodes();
+        runFeed(20_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void keepsTheRecordsThatExpireUnderAFetchQuotaWhileNoWorkerRuns() {
+        log.enforceRetention("events", 30_000, -1);
+        runFeed(10_000);
+        cluster.getProcess("coordinator").setMaxFetchRecordCount(10);
+        log.throttleClients(10, 100_000);
+        cluster.getProcess("worker").kill();
+        runFeed(100_000);
+
+        restartNodes();
+        runFeed(15_000);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void resumesCopyingAfterTheArchiveHasRefusedBatches() {
+        log.enforceRetention("events", 60_000, -1);
+        cluster.getProcess("worker").kill();
+        runFeed(15_000);
+        log.setWritable(ARCHIVE_TOPIC, false);
+        List<OffsetRange> archived = log.listOffsets(ARCHIVE_TOPIC);
+        runFeed(40_000);
+        assertThat(log.readCommitted(new LogPartition(ARCHIVE_TOPIC, 1), archived.get(1).end()).records().advance()).isFalse();
+        log.setWritable(ARCHIVE_TOPIC, true);
+        runFeed(70_000);
+
+        restartNodes();
+        runFeed(20_000);
+
+        assertNothingIsLost();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {Integer.MAX_VALUE, 10})
     void keepsTheRecordsThatExpireUnderARequestQuota(int segmentRecordCount) {
@@ -500,6 +580,16 @@ class RetentionTest extends ClusterFixture {
     private ArchiveTopic createArchive() {
         log.ensureTopic("copies", ArchiveTopic.PARTITION_COUNT);
         return new ArchiveTopic("copies");
+    }
+
+    private void createUnionWithBids() {
+        log.ensureTopic("bids", 1);
+        execute("""
+                CREATE TABLE bids (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('connector' = 'kafka', 'topic' = 'bids', 'format' = 'json')""");
+        execute(
+                "CREATE QUERY names AS SELECT name, event_time FROM events UNION ALL SELECT name, event_time FROM bids");
+        runFeed(2000);
     }
 
     private void appendBid() {
