@@ -30,6 +30,7 @@ final class RetentionMonitor implements AutoCloseable {
     private static final long MAX_MARGIN_MILLIS = 600_000;
 
     private static final int MAX_POLL_MILLIS = 10_000;
+    private static final int POLL_TIMEOUT_MILLIS = 5000;
     private static final int POLLS_PER_MARGIN = 20;
     private static final int MIN_POLLS_PER_MARGIN = 5;
     private static final int SAMPLES_PER_MARGIN = 4;
@@ -55,6 +56,8 @@ final class RetentionMonitor implements AutoCloseable {
     private final Map<Integer, Long> agedOffsets = new HashMap<>();
 
     private long nextPollMillis = Long.MIN_VALUE;
+    /** When the topic's description was first requested after its last answer, or {@code Long.MAX_VALUE}. */
+    private long unansweredSinceMillis = Long.MAX_VALUE;
 
     private record Listing(long elapsedMillis, Map<Integer, OffsetRange> offsets) {}
 
@@ -80,15 +83,24 @@ final class RetentionMonitor implements AutoCloseable {
         return retentionBytes >= 0;
     }
 
+    /** Returns true if the topic's description has been unavailable for {@link #POLL_TIMEOUT_MILLIS}, or longer under a request quota. */
+    boolean isUnreachable() {
+        return unansweredSinceMillis < term.getElapsedMillis() - log.getPollDelayMillis(POLL_TIMEOUT_MILLIS);
+    }
+
     void pollIfDue() {
         if (term.getElapsedMillis() < nextPollMillis) {
             return;
         }
         nextPollMillis = Long.MAX_VALUE;
+        unansweredSinceMillis = Math.min(unansweredSinceMillis, term.getElapsedMillis());
         term.whenDone(
                 log.describeTopic(topic)
                         .thenComposeAsync(
-                                found -> found.map(this::pollOffsets).orElseGet(CompletableFuture::allOf), term),
+                                found -> {
+                                    unansweredSinceMillis = Long.MAX_VALUE;
+                                    return found.map(this::pollOffsets).orElseGet(CompletableFuture::allOf);
+                                }, term),
                 _ -> deferNextPoll(
                         retentionBytes < 0 ? Math.min(getMarginMillis() / POLLS_PER_MARGIN, MAX_POLL_MILLIS) : 0),
                 failure -> {

@@ -129,6 +129,11 @@ public final class SourceArchiver {
         });
     }
 
+    /** Returns true if this node cannot reach the Kafka cluster of a source, and so copies none of its records. */
+    public boolean hasUnreachableSource() {
+        return monitors.values().stream().anyMatch(RetentionMonitor::isUnreachable);
+    }
+
     private RetentionMonitor getMonitor(StreamEntry stream) {
         return monitors.computeIfAbsent(
                 new SourceTopic(stream), topic -> new RetentionMonitor(log, term, topic.name()));

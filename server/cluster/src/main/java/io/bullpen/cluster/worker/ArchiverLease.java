@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.data.ByteSlice;
@@ -12,7 +13,7 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,21 +27,24 @@ final class ArchiverLease {
     private static final int POLL_MILLIS = 3000;
     private static final int RENEWAL_MILLIS = 500;
 
+    /** Another worker acquires the lease after two polls without a renewal. */
+    private static final int POLLS_PER_LATE_RENEWAL = 3;
+
     private final LogService log;
     private final Namespace namespace;
     private final LogPartition partition;
     private final Scope scope;
-    private final Consumer<Scope> termListener;
+    private final Function<Scope, SourceArchiver> archiverStarter;
     private long endOffset = -1;
     private @Nullable Scope term;
 
-    /** {@code termListener} receives a scope for each time that this worker holds the lease. */
-    ArchiverLease(LogService log, Namespace namespace, Scope scope, Consumer<Scope> termListener) {
+    /** {@code archiverStarter} receives a scope for each time that this worker holds the lease. */
+    ArchiverLease(LogService log, Namespace namespace, Scope scope, Function<Scope, SourceArchiver> archiverStarter) {
         this.log = log;
         this.namespace = namespace;
         partition = namespace.getArchiverLeasePartition();
         this.scope = scope;
-        this.termListener = termListener;
+        this.archiverStarter = archiverStarter;
     }
 
     void start() {
@@ -65,7 +69,11 @@ final class ArchiverLease {
     }
 
     private void schedulePoll() {
-        scope.schedule(Math.max(POLL_MILLIS, 2 * log.getPollDelayMillis(RENEWAL_MILLIS)), this::pollLease);
+        scope.schedule(computePollDelayMillis(), this::pollLease);
+    }
+
+    private long computePollDelayMillis() {
+        return Math.max(POLL_MILLIS, 2 * log.getPollDelayMillis(RENEWAL_MILLIS));
     }
 
     private void acquireLease() {
@@ -73,17 +81,15 @@ final class ArchiverLease {
         term = newTerm;
         newTerm.whenDone(scope.adoptResource(log.openWriter(partition.topic()), LogWriter::close), writer -> {
             newTerm.addCloseAction(writer::close);
-            newTerm.whenDone(renewLease(writer), _ -> {
-                termListener.accept(newTerm);
-                scheduleRenewal(newTerm, writer);
-            });
+            newTerm.whenDone(renewLease(writer), _ -> scheduleRenewal(newTerm, writer, archiverStarter.apply(newTerm)));
         });
     }
 
-    private void scheduleRenewal(Scope currentTerm, LogWriter writer) {
+    /** A holder that cannot reach a source lets the lease expire, but copies the other sources until it is fenced. */
+    private void scheduleRenewal(Scope currentTerm, LogWriter writer, SourceArchiver archiver) {
         currentTerm.schedule(
-                log.getPollDelayMillis(RENEWAL_MILLIS),
-                () -> currentTerm.whenDone(renewLease(writer), _ -> scheduleRenewal(currentTerm, writer)));
+                archiver.hasUnreachableSource() ? POLLS_PER_LATE_RENEWAL * computePollDelayMillis() : log.getPollDelayMillis(RENEWAL_MILLIS),
+                () -> currentTerm.whenDone(renewLease(writer), _ -> scheduleRenewal(currentTerm, writer, archiver)));
     }
 
     private CompletableFuture<?> renewLease(LogWriter writer) {

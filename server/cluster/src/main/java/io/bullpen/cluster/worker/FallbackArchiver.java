@@ -60,13 +60,14 @@ final class FallbackArchiver {
         leaseOffset = offset;
     }
 
-    private void startCopying(Scope term) {
+    private SourceArchiver startCopying(Scope term) {
         LOGGER.info("No coordinator renews its lease; archiving the source records that are about to expire");
         var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), term);
         checkpoints.start();
-        new SourceArchiver(
-                        SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread)
-                .start();
+        var archiver = new SourceArchiver(
+                        SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread);
+        archiver.start();
+        return archiver;
     }
 
     private void stopCopying() {

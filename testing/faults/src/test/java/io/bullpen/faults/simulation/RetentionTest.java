@@ -378,7 +378,7 @@ class RetentionTest extends ClusterFixture {
         restartNodes();
         runFeed(15_000);
         appendBid();
-        runFeed(5000);
+        runFeed(2000);
 
         assertThat(getProgress("names").formatState()).isEqualTo("running");
         assertNothingIsLost();
