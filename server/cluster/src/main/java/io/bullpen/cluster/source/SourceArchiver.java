@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.DataflowEntry;
@@ -145,8 +146,10 @@ public final class SourceArchiver {
         private final DataflowInput input;
         private final QuotaBackoff backoff = new QuotaBackoff(log);
         private final WaitingPartitions waiting = new WaitingPartitions();
+        private final SampledValue progressNanos = new SampledValue();
         private @Nullable LogReader reader;
         private boolean busy;
+        private boolean skipsBackoff;
         private long waitStartMillis = term.getElapsedMillis();
 
         InputArchive(DataflowArchive archive, DataflowInput input) {
@@ -178,7 +181,7 @@ public final class SourceArchiver {
         }
 
         private long computeDelayMillis(boolean hasBacklog) {
-            long pauseMillis = hasBacklog ? backoff.computePauseMillis() : 0;
+            long pauseMillis = hasBacklog && !skipsBackoff ? backoff.computePauseMillis() : 0;
             if (hasBacklog && pauseMillis == 0) {
                 // A fetch returns at most one segment, so one fetch per poll can be slower than the source.
                 return 0;
@@ -205,6 +208,7 @@ public final class SourceArchiver {
                             .orElseThrow())
                     .toList();
             RetentionMonitor monitor = getMonitor(stream);
+            skipsBackoff = isExpiringInStall(needed.getFirst().reader(), monitor, starts);
             return findEarlyEnds(needed.getFirst().reader(), stream, starts)
                     .thenComposeAsync(
                             earlyEnds -> copyRanges(
@@ -218,6 +222,18 @@ public final class SourceArchiver {
                                                             earlyEnds.getOrDefault(index, 0L))))
                                             .toList()),
                             archive.scope);
+        }
+
+        /**
+         * Returns true if records from {@code starts} on are expiring, and {@code dataflow} has stopped advancing. Only the archive
+         * can then save them. A dataflow that advances needs a fetch quota more, because it reads the same records.
+         */
+        private boolean isExpiringInStall(DataflowEntry dataflow, RetentionMonitor monitor, List<ReadPosition> starts) {
+            long stallMillis = progressNanos.measureAgeMillis(
+                    Math.max(assignment.status().get().findCommittedNanos(dataflow), archive.checkpoint.timeNanos()),
+                    term.getElapsedMillis());
+            return stallMillis >= monitor.getMarginMillis() / LIMITED_WAITS_PER_MARGIN
+                    && IntStream.range(0, starts.size()).anyMatch(index -> starts.get(index).offset() < monitor.findExpiringEnd(index));
         }
 
         /**
