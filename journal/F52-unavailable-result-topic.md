@@ -25,3 +25,5 @@ now omits such a partition if neither its producer state nor another partition s
 
 **Open.** A result partition without a leader still stalls its dataflow (expected failure `BrokerFailureTest.fencesAWriterWhileOneTopicHasNoLeader`). Skipping it is unsafe:
 it may hold the only commit marker of a split transaction, or Kafka may omit its marker, and no later step repairs either.
+
+**Tests.** If the fencer accepts no stalled transaction, the broker test fails with "have not all ended".

@@ -17,3 +17,5 @@ Reference rows (N115), compressed batches (N116), cursors (N117) and endless res
   In a later run on busy cores, both large queries failed with an exhausted heap after they had committed the whole day. What filled it was not examined.
 
 Reserving the indexes was rejected: steps shrink only by what a full collection finds unreserved, and that survivor depends on it.
+
+Each test of `KeyCacheTest` fails without its part of the change: one if the account omits the caches, the other if they are never cleared.

@@ -17,3 +17,4 @@ The load script with a broker outage, which had failed the query, passed its one
 
 A leader had once logged repeatedly, after broker crashes, that an archive topic refused a batch. That did not repeat with one, two and three of three brokers killed during copies: the archive continued
 within 3 s of each return, and all 11,222 rows were equal after the source was deleted. A failed commit closes the writer, and the next pass fences it and reads the stored summary, so a refusal only delays copies. The first log is lost, so its error is unknown.
+`RetentionTest.resumesCopyingAfterTheArchiveHasRefusedBatches` refuses every batch for 40 s, with 60 s of retention, and loses nothing. It needed no change.

@@ -16,3 +16,6 @@ After a truncation, a `'start'` time replays from the first retained offset.
 
 **Open.** A restored broker repeats its epochs ([N87](N87-restored-source-undetected.md)), so nothing shows where the new records begin. The side outputs and arrival bounds of the
 reused offsets then stay recorded. Removing them all would report earlier late records twice. No fix was attempted.
+
+**Tests.** If a removed dataflow leaves no read positions, the three tests of the fix fail: two with 189 of 300 rows, and one with one of two late records.
+`keepsTheMarksWithoutATruncation` is their control, and fails if every probe counts as a truncation.

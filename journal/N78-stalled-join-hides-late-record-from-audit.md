@@ -10,3 +10,5 @@ The audit now also reads the source offsets that each writer commits with its si
 Waiting for such a record and then failing was rejected, because the audit must also pass on a stopped engine.
 
 The script that showed the bug passes after the fix.
+
+The first test fails if the audit ignores the committed offsets, and the second if it counts an uncommitted record in the total.

@@ -14,3 +14,5 @@ Without that batch, the epoch remains the only evidence: if it has expired, if i
 The same holds for the records that a failed task read after its last commit. Checksums in the archive were not built.
 
 The script passed its one run after the fix: the query failed, and named the offset.
+
+Both tests fail without the comparison in `PartitionFetch.checkLastBatch`: the query stays `running`, and the probe of the replaced batch succeeds.

@@ -100,7 +100,8 @@ final class RetentionMonitor implements AutoCloseable {
                                 found -> {
                                     unansweredSinceMillis = Long.MAX_VALUE;
                                     return found.map(this::pollOffsets).orElseGet(CompletableFuture::allOf);
-                                }, term),
+                                },
+                                term),
                 _ -> deferNextPoll(
                         retentionBytes < 0 ? Math.min(getMarginMillis() / POLLS_PER_MARGIN, MAX_POLL_MILLIS) : 0),
                 failure -> {

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.DataflowEntry;
@@ -10,6 +9,7 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.archive.ArchiveTopic;
@@ -233,7 +233,8 @@ public final class SourceArchiver {
                     Math.max(assignment.status().get().findCommittedNanos(dataflow), archive.checkpoint.timeNanos()),
                     term.getElapsedMillis());
             return stallMillis >= monitor.getMarginMillis() / LIMITED_WAITS_PER_MARGIN
-                    && IntStream.range(0, starts.size()).anyMatch(index -> starts.get(index).offset() < monitor.findExpiringEnd(index));
+                    && IntStream.range(0, starts.size())
+                            .anyMatch(index -> starts.get(index).offset() < monitor.findExpiringEnd(index));
         }
 
         /**

@@ -1,8 +1,8 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.SystemTopics;
+import io.bullpen.cluster.source.SourceArchiver;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
@@ -88,7 +88,9 @@ final class ArchiverLease {
     /** A holder that cannot reach a source lets the lease expire, but copies the other sources until it is fenced. */
     private void scheduleRenewal(Scope currentTerm, LogWriter writer, SourceArchiver archiver) {
         currentTerm.schedule(
-                archiver.hasUnreachableSource() ? POLLS_PER_LATE_RENEWAL * computePollDelayMillis() : log.getPollDelayMillis(RENEWAL_MILLIS),
+                archiver.hasUnreachableSource()
+                        ? POLLS_PER_LATE_RENEWAL * computePollDelayMillis()
+                        : log.getPollDelayMillis(RENEWAL_MILLIS),
                 () -> currentTerm.whenDone(renewLease(writer), _ -> scheduleRenewal(currentTerm, writer, archiver)));
     }
 

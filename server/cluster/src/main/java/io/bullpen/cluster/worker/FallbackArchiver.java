@@ -65,7 +65,7 @@ final class FallbackArchiver {
         var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), term);
         checkpoints.start();
         var archiver = new SourceArchiver(
-                        SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread);
+                SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread);
         archiver.start();
         return archiver;
     }

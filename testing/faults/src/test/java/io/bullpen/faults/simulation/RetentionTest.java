@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
@@ -13,6 +12,7 @@ import io.bullpen.dataflow.archive.ArchiveWriter;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.StoredBatch;
 import io.bullpen.expectation.ExpectedFailure;
@@ -423,7 +423,12 @@ class RetentionTest extends ClusterFixture {
         log.setWritable(ARCHIVE_TOPIC, false);
         List<OffsetRange> archived = log.listOffsets(ARCHIVE_TOPIC);
         runFeed(40_000);
-        assertThat(log.readCommitted(new LogPartition(ARCHIVE_TOPIC, 1), archived.get(1).end()).records().advance()).isFalse();
+        assertThat(log.readCommitted(
+                                new LogPartition(ARCHIVE_TOPIC, 1),
+                                archived.get(1).end())
+                        .records()
+                        .advance())
+                .isFalse();
         log.setWritable(ARCHIVE_TOPIC, true);
         runFeed(70_000);
 
