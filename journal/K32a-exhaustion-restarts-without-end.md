@@ -10,3 +10,5 @@ exhausted the memory before any status had shown its state. In the simulation, t
 A task now measures its queries when it stops, and names the largest that have a quarter of its state, at most 64. They still fail only from the third consecutive failure.
 
 The cost is that more queries can fail than were needed. Each keeps its state for `RESUME`.
+
+The test first counted no restarts, and passed with 34 when each failure named one query. It now allows 15, and the fix takes 9.

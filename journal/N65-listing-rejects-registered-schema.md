@@ -9,4 +9,4 @@ The fix of F54 requested only the 16 lowest unlisted IDs, and counted the others
 Every ID below the limit, which is over a million above the highest listed one, is now requested. So unframed records that name such low IDs cost a request each, as without a listing.
 `sendsFewerRequestsThanThereAreUnframedRecords` used the IDs directly above a real one, which must be requested, and now uses IDs that a length byte produces.
 
-An independent reading found that the replaced test follows the fix, with the same assertions. It no longer limits the requests for low IDs.
+That no longer limited the requests for low IDs. The original input is now the expected failure of [N190](N190-low-schema-ids-cost-requests.md).

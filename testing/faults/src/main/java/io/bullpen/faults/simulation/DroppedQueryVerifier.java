@@ -74,7 +74,7 @@ final class DroppedQueryVerifier {
         catalog.queries().keySet().forEach(id -> lastCatalogs.merge(id, catalog, DroppedQueryVerifier::selectNewer));
     }
 
-    /** Returns the first report with a difference, or else that of {@code latest}. {@code dropsByName} has the catalog of each drop. */
+    /** Returns the first report with a failure, or else that of {@code latest}. {@code dropsByName} has the catalog of each drop. */
     VerificationReport verifyOutput(RecordStore store, Catalog latest, Map<String, Catalog> dropsByName) {
         List<Drop> dropsWithNewInput = new ArrayList<>();
         Catalog restored = latest;
@@ -91,7 +91,7 @@ final class DroppedQueryVerifier {
         return Stream.concat(
                         Stream.of(report),
                         dropsWithNewInput.stream().flatMap(drop -> verifyWithOldInput(store, latest, drop).stream()))
-                .filter(candidate -> !candidate.differences().isEmpty())
+                .filter(candidate -> !StrictVerification.listFailures(candidate).isEmpty())
                 .findFirst()
                 .orElse(report);
     }

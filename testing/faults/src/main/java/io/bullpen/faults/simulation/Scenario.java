@@ -358,12 +358,13 @@ public final class Scenario {
                     new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
                     catalog,
                     client.getDropsByName());
-            if (report.differences().isEmpty()) {
+            List<String> failures = StrictVerification.listFailures(report);
+            if (failures.isEmpty()) {
                 checkRecordCounts();
                 return report;
             }
             if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
-                throw new AssertionError(report.differences().getFirst());
+                throw new AssertionError(failures.getFirst());
             }
         }
     }

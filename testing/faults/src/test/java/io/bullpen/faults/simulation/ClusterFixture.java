@@ -180,8 +180,8 @@ abstract class ClusterFixture {
     }
 
     private static void assertOutputEqualsReference(SimulatedStore store, Catalog catalog) {
-        assertThat(OutputVerifier.verifyRecords(store, catalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)
-                        .differences())
+        assertThat(StrictVerification.listFailures(
+                        OutputVerifier.verifyRecords(store, catalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY)))
                 .isEmpty();
     }
 }

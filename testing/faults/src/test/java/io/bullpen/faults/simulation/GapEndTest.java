@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,22 @@ class GapEndTest extends ClusterFixture {
         simulator.awaitResult(client.deleteRecords(DAMAGED_PARTITION, lostEndOffset));
 
         assertResultsAreCompleteAfterGap();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K14b", message = "results of the retained backlog")
+    void resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry() {
+        log.useCreateTime("events");
+        runAndStopNodes();
+        runFeed(300_000);
+        log.declareRetention("events", 240_000);
+        expireEvents(500);
+        long backlogMillis = eventTimesMillis.getLast() - 120_000;
+
+        assertResultsAreCompleteAfterGap();
+        assertThat(readResults("names"))
+                .as("results of the retained backlog")
+                .contains("{\"name\":\"%d\"}".formatted(backlogMillis));
     }
 
     @Test

@@ -61,7 +61,7 @@ class HeavyPartitionTest {
                 leader.getCatalog(),
                 Namespace.DEFAULT,
                 VerificationOptions.IN_MEMORY);
-        assertThat(report.differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(report)).isEmpty();
         assertThat(report.rowCount()).isGreaterThan(RECORD_COUNT * 9 / 10);
         assertThat(report.lateCount()).isPositive();
     }

@@ -141,7 +141,7 @@ class HotKeyTest {
         simulator.runFor(5000);
         VerificationReport report = OutputVerifier.verifyRecords(
                 new SimulatedStore(cluster.getLog()), getCatalog(), Namespace.DEFAULT, VerificationOptions.IN_MEMORY);
-        assertThat(report.differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(report)).isEmpty();
         assertThat(report.rowCount()).isGreaterThan(minComparedSeconds * RECORDS_PER_SECOND);
     }
 

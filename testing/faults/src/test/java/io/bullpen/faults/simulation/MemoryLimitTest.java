@@ -84,11 +84,14 @@ class MemoryLimitTest extends ClusterFixture {
                 IntStream.range(0, 24).mapToObj("q%d"::formatted).toList());
         execute("CREATE QUERY small AS " + TOTALS + " WHERE name = 'k0'");
         runFeed(3000);
+        int generation = getGenerationNumber("small");
         appendKeys(2000, 1000);
         runFeed(200_000);
 
         assertOutputIsCurrent("small");
         assertOutputEqualsReference();
+        // Every third restart fails a quarter of the queries. With one query each time, there are over 30 restarts.
+        assertThat(getGenerationNumber("small") - generation).as("restarts").isBetween(1, 15);
     }
 
     @Test

@@ -228,7 +228,7 @@ class QueryFailureTest extends ClusterFixture {
     void verifiesAFailedQueryUpToTheEndOfEachPartition() {
         failWithPartialOutput();
 
-        assertThat(verifyOutput().differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(verifyOutput())).isEmpty();
         assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
     }
 
@@ -506,7 +506,7 @@ class QueryFailureTest extends ClusterFixture {
         failAfterDrop();
         runFeed(40_000);
         assertOutputIsCurrent("totals");
-        assertThat(verifyOutput().differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(verifyOutput())).isEmpty();
         log.setWritable(TOPIC, true);
         runFeed(60_000);
         assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
@@ -547,7 +547,7 @@ class QueryFailureTest extends ClusterFixture {
         log.setWritable(TOPIC, false);
         cluster.getProcess("worker").delayCommits("", 0);
         assertFailsAlone("sums", "denies writes");
-        assertThat(verifyOutput().differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(verifyOutput())).isEmpty();
         assertThat(verifyOutput().rowCounts()).containsEntry("sums", (long) countRecords(TOPIC));
 
         executeAfterCompletion("ALTER QUERY sums RESUME WITH ('start' = 'latest')");

@@ -149,12 +149,18 @@ class SchemaEvolutionTest extends ClusterFixture {
     @ExpectedFailure(bug = "F54", message = "registry requests")
     void sendsFewerRequestsThanThereAreUnframedRecordsWithoutAListing() {
         registry.filterListing(_ -> false);
-        assertFewerRequestsThanUnframedRecords();
+        assertFewerRequestsThanUnframedRecords(0x0e000000);
     }
 
     @Test
     void sendsFewerRequestsThanThereAreUnframedRecords() {
-        assertFewerRequestsThanUnframedRecords();
+        assertFewerRequestsThanUnframedRecords(0x0e000000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N190", message = "registry requests")
+    void sendsFewerRequestsThanThereAreUnframedRecordsWithLowIds() {
+        assertFewerRequestsThanUnframedRecords(firstId);
     }
 
     @Test
@@ -185,12 +191,12 @@ class SchemaEvolutionTest extends ClusterFixture {
                 .isEqualTo(recordCount);
     }
 
-    private void assertFewerRequestsThanUnframedRecords() {
+    private void assertFewerRequestsThanUnframedRecords(int baseId) {
         List<Integer> requestedIds = new ArrayList<>();
         registry.hideIds(requestedIds::add);
 
         for (int index = 1; index <= 1000; index++) {
-            appendRecord(0, 0x0e000000 + index, 5L);
+            appendRecord(0, baseId + index, 5L);
         }
         runFeed(5000, firstId, null);
 

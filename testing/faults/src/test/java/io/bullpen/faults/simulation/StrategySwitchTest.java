@@ -68,7 +68,7 @@ class StrategySwitchTest {
                 leader.getCatalog(),
                 Namespace.DEFAULT,
                 VerificationOptions.IN_MEMORY);
-        assertThat(report.differences()).isEmpty();
+        assertThat(StrictVerification.listFailures(report)).isEmpty();
         assertThat(report.rowCount()).isGreaterThanOrEqualTo(15);
     }
 
