@@ -52,6 +52,7 @@ import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.memory.MemoryPool;
@@ -108,6 +109,8 @@ class TransactionSafetyTest {
         cluster = new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
                 .getFirst()
                 .withProperties(Map.of(
+                        "authorizer.class.name",
+                        DenyingAuthorizer.class.getName(),
                         "transaction.partition.verification.enable",
                         "false",
                         "producer.id.expiration.check.interval.ms",
@@ -420,6 +423,51 @@ class TransactionSafetyTest {
         assertThat(fenceKeyedWriter(name + idSuffix)).isEqualTo(FencingResult.COMPLETE);
     }
 
+    /** The leader can fail before it has stored the first report. */
+    @ParameterizedTest
+    @CsvSource({"false, ''", "true, ''", "false, -expired", "true, -expired"})
+    void reportsExpiredResultsToEachFencer(boolean isResultCommitted, String idSuffix) throws Exception {
+        expireRecords(abortSplitBetweenTopics(isResultCommitted));
+        for (int round = 0; round < 3; round++) {
+            assertThat(fenceKeyedWriter(name + idSuffix).unverifiedTopics()).containsExactly(resultTopic);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsExpiredResultsAgainAfterARepairOfOtherTopics(int committedIndex) throws Exception {
+        LogPartition expired = cluster.createPartition(resultTopic);
+        List<LogPartition> retained = List.of(partitions.getFirst(), cluster.createPartition(name + "-retained"));
+        writeChunks(Stream.concat(retained.stream(), Stream.of(expired))
+                .map(partition -> encodeValues(partition, List.of("second")))
+                .toList());
+        markerCoordinatorAge = 1;
+        assertThat(sendCommitMarker(retained.get(committedIndex), producer.epoch() + transactionVersion - 1))
+                .containsExactly(Errors.NONE);
+        abortTransaction();
+        expireRecords(expired);
+        List<String> topics = List.of(name, resultTopic, name + "-retained");
+        for (int round = 0; round < 3; round++) {
+            assertThat(cluster.log
+                            .fenceWriters(List.of(name), topics, WriterIdParser.NONE)
+                            .join()
+                            .unverifiedTopics())
+                    .containsExactly(resultTopic);
+            assertThat(retained).map(cluster::readValues).containsOnly(List.of("second"));
+        }
+    }
+
+    @Test
+    void reportsNoExpiredResultsAfterWritingAnOmittedCommitMarker() throws Exception {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first")), encodeValues(result, List.of("first"))));
+        writeWithoutMarker(partitions.getLast(), "first");
+        coordinator.commitTransaction(producer);
+        expireRecords(result);
+        assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE);
+        assertValues("first");
+    }
+
     @Test
     void reportsASplitTransactionWhoseResultsExceededRetentionBytes() throws Exception {
         LogPartition result = abortSplitBetweenTopics(/* isResultCommitted= */ false);
@@ -514,6 +562,64 @@ class TransactionSafetyTest {
                 .fenceWriters(List.of(name), List.of(name, resultTopic, name + "-second"))
                 .join();
         assertThat(results).map(cluster::readValues).containsOnly(List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DESCRIBE, false", "READ, false", "WRITE, false", "READ, true"})
+    void abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing(AclOperation denied, boolean isUnchecked) {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeValue("aborted");
+        writeWithoutMarker(result, "aborted");
+        if (isUnchecked) {
+            markUnchecked();
+        }
+        DenyingAuthorizer.runWithDenial(resultTopic, denied, () -> fenceKeyedWriter(name));
+        assertThatThrownBy(() -> writeValue("stale")).isInstanceOf(ProducerFencedException.class);
+        fenceKeyedWriter(name);
+        assertThat(cluster.readValues(result)).isEmpty();
+        assertValues();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N170a", message = "topics that need another fencing")
+    void reportsATransactionThatHangsInADeniedTopic() {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeValue("aborted");
+        writeWithoutMarker(result, "aborted");
+        DenyingAuthorizer.runWithDenial(
+                resultTopic,
+                AclOperation.WRITE,
+                () -> assertThat(fenceKeyedWriter(name).unavailableTopics())
+                        .as("topics that need another fencing")
+                        .containsExactly(resultTopic));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DESCRIBE, false", "READ, false", "WRITE, false", "READ, true"})
+    void reportsASplitTransactionInADeniedTopicAndCompletesItLater(AclOperation denied, boolean isResultCommitted) {
+        LogPartition result = abortSplitBetweenTopics(isResultCommitted);
+        DenyingAuthorizer.runWithDenial(
+                resultTopic,
+                denied,
+                () -> assertThat(fenceKeyedWriter(name).unverifiedTopics()).containsExactly(resultTopic));
+        assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE);
+        assertThat(List.of(partitions.getFirst(), result)).map(cluster::readValues).containsOnly(List.of("second"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoDeniedTopicWithoutAChangeOfCoordinator(boolean isAborted) {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeKeyedRecords(result);
+        commitAndAwaitMarkers();
+        if (isAborted) {
+            writeKeyedRecords(result);
+        }
+        DenyingAuthorizer.runWithDenial(
+                resultTopic,
+                AclOperation.DESCRIBE,
+                () -> assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE));
+        assertThatThrownBy(() -> writeValue("stale")).isInstanceOf(ProducerFencedException.class);
     }
 
     @Test
