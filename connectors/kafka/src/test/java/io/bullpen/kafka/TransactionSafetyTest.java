@@ -580,6 +580,22 @@ class TransactionSafetyTest {
         assertValues();
     }
 
+    /** The commit of the earlier transaction replaces the coordinator's record of the abort. */
+    @Test
+    void abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor() {
+        LogPartition result = cluster.createPartition(resultTopic);
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first"))));
+        writeWithoutMarker(partitions.getLast(), "first");
+        commitAndAwaitMarkers();
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("aborted"))));
+        writeWithoutMarker(result, "aborted");
+        DenyingAuthorizer.runWithDenial(resultTopic, AclOperation.WRITE, () -> fenceKeyedWriter(name));
+        assertValues("first");
+        fenceKeyedWriter(name);
+        assertThat(cluster.readValues(result)).isEmpty();
+        assertValues("first");
+    }
+
     @Test
     @ExpectedFailure(bug = "N170a", message = "topics that need another fencing")
     void reportsATransactionThatHangsInADeniedTopic() {

@@ -52,6 +52,7 @@ final class TransactionRepairer {
     private final TransactionInspector inspector;
     private final List<String> topics;
     private final WriterIdParser parser;
+    private final Set<String> excludedTopics = new HashSet<>();
     private final Set<String> unverifiedTopics = new HashSet<>();
     private final Map<Long, Marker> previousMarkersByProducer = new HashMap<>();
     private final Map<Long, Observation> observationsByProducer = new HashMap<>();
@@ -75,7 +76,12 @@ final class TransactionRepairer {
     /** Returns false if {@code topic} was not among the repaired topics. */
     boolean excludeTopic(String topic) {
         previousMarkersByProducer.clear();
-        return topics.removeIf(topic::equals);
+        return topics.removeIf(topic::equals) && excludedTopics.add(topic);
+    }
+
+    /** Returns true if a later fencer must repeat the check, because a topic was excluded or is unverified. */
+    boolean hasIncompleteCheck() {
+        return !excludedTopics.isEmpty() || !unverifiedTopics.isEmpty();
     }
 
     /** Records {@code statuses}, which were requested after the start of {@code statusAge}. */
@@ -92,8 +98,8 @@ final class TransactionRepairer {
             List<LogPartition> partitions = status.partitions().stream()
                     .filter(partition -> topics.contains(partition.topic()))
                     .toList();
-            observationsByProducer.put(
-                    status.producerId(), new Observation(status.startMillis(), partitions.size() <= 1));
+            boolean hasSinglePartition = partitions.size() <= 1 && excludedTopics.isEmpty();
+            observationsByProducer.put(status.producerId(), new Observation(status.startMillis(), hasSinglePartition));
             previousMarkersByProducer.remove(status.producerId());
             if (partitions.size() > 1) {
                 samples.put(
@@ -128,7 +134,7 @@ final class TransactionRepairer {
         return producerIds;
     }
 
-    /** Returns the topics from which retention may have removed a part of a transaction that may be split. */
+    /** Returns the topics that are excluded, or from which retention may have removed a part of a transaction that may be split. */
     Set<String> getUnverifiedTopics() {
         return unverifiedTopics;
     }
@@ -157,7 +163,7 @@ final class TransactionRepairer {
                 checkUnchanged(status);
             }
             writeAbortMarkers(status, selectHanging(states, isAborted));
-            recordUnverifiedTopics(finder, tails);
+            recordUnverifiedTopics(finder, tails, tail -> tail.mayBeSplit() || hasCommittedCopies(status, tail));
             Map<LogPartition, Deque<OutgoingBatch>> missing = selectMissingBatches(tails);
             Long expiredProducerId = expiredProducerIds.get(status.transactionalId());
             if (expiredProducerId != null) {
@@ -167,7 +173,7 @@ final class TransactionRepairer {
                     status,
                     selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
                     missing,
-                    expiredProducerId == null
+                    expiredProducerId == null && !hasIncompleteCheck()
                             ? TransactionStatus.REPAIR_TIMEOUT_MILLIS
                             : TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
         }
@@ -191,16 +197,24 @@ final class TransactionRepairer {
         if (!finder.getUnreadablePartitions().isEmpty()) {
             throw createUnreadableError(status, finder.getUnreadablePartitions());
         }
-        recordUnverifiedTopics(finder, tails);
+        recordUnverifiedTopics(finder, tails, ProducerTail::mayBeSplit);
         return missing;
     }
 
-    private void recordUnverifiedTopics(TailFinder finder, Map<LogPartition, ProducerTail> tails) {
+    private void recordUnverifiedTopics(TailFinder finder, Map<LogPartition, ProducerTail> tails, Predicate<ProducerTail> mayBeSplit) {
         tails.forEach((partition, tail) -> {
-            if (partition.topic().equals(topics.getFirst()) && tail.mayBeSplit()) {
+            if (partition.topic().equals(topics.getFirst()) && mayBeSplit.test(tail)) {
+                unverifiedTopics.addAll(excludedTopics);
                 unverifiedTopics.addAll(finder.selectExpiredTopics(tail.getLastBatchMillis()));
             }
         });
+    }
+
+    /** Marking an ID increments its epoch, so only a repair can have committed in the last epoch of an unchecked one. */
+    private boolean hasCommittedCopies(TransactionStatus status, ProducerTail tail) {
+        boolean isLegacy = new TransactionCoordinatorClient(session, status.transactionalId()).needsLegacyProtocol();
+        return status.isUnchecked()
+                && tail.getCommittedEpoch() >= Math.max(0, isLegacy ? status.epoch() : status.epoch() - 1);
     }
 
     private static RuntimeException createUnreadableError(TransactionStatus status, Set<LogPartition> unreadable) {

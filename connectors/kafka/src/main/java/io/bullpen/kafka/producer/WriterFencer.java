@@ -77,6 +77,15 @@ public final class WriterFencer {
             // The repair of an expired ID needs a new producer, so it follows in the next attempt.
             Set<String> unrepairedIds = new HashSet<>(expiredProducerIds.keySet());
             statuses.forEach(status -> unrepairedIds.remove(status.transactionalId()));
+            if (repairer.hasIncompleteCheck()) {
+                // These writers are fenced already, and a new epoch would erase what a later check needs.
+                for (TransactionStatus status : statuses) {
+                    if (status.isAborted() || status.isUnchecked()) {
+                        repairer.checkUnchanged(status);
+                        pendingIds.remove(status.transactionalId());
+                    }
+                }
+            }
             fenceEnded(coordinators, statuses, statusAge, pendingIds, unrepairedIds);
             return;
         }
@@ -117,7 +126,7 @@ public final class WriterFencer {
         }
         // The writer of an unchecked ID is fenced. Marking it again would make every other fencer repeat its check.
         List<TransactionStatus> unchecked =
-                statuses.stream().filter(TransactionStatus::isUnchecked).toList();
+                statuses.stream().filter(status -> status.isUnchecked() && pendingIds.contains(status.transactionalId())).toList();
         unchecked.forEach(status -> requests.remove(status.transactionalId()));
         Map<String, Integer> expectedEpochs = statuses.stream()
                 .collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));

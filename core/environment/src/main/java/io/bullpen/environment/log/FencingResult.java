@@ -8,7 +8,7 @@ import java.util.Set;
  * The topics in which {@link LogService#fenceWriters} could not settle a writer's last transaction.
  *
  * @param unavailableTopics those that lack the replicas to store its end, which the log stores when they return
- * @param unverifiedTopics those from which retention may have removed a part of a transaction that may be split
+ * @param unverifiedTopics those in which a transaction may be split, and that deny access or whose retention may have removed a part of it
  */
 public record FencingResult(Set<String> unavailableTopics, Set<String> unverifiedTopics) {
     public static final FencingResult COMPLETE = new FencingResult(Set.of(), Set.of());

@@ -95,7 +95,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
         }
         for (String topic : fencing.unverifiedTopics()) {
             String reason =
-                    ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs; "
+                    ("a broker failure may have split the last commit to topic %s, and retention has removed the records that a repair needs, or Kafka refuses the repair; "
                                     + "rows of that commit can be missing or repeat")
                             .formatted(topic);
             LOGGER.error("Dataflow {}: {}", dataflow.id(), reason);
