@@ -1,7 +1,7 @@
 # K6: The repair of a split transaction expires after a day, and a paused fencer can hide the split
 
 - State: partly fixed
-- Test: `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired`
+- Test: `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `reportsExpiredResultsToEachFencer`, `reportsExpiredResultsAgainAfterARepairOfOtherTopics`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired`
 - Found by: the project's own record
 
 Both cases lost committed rows on a real broker, with both transaction versions. [kafka-safety.md](kafka-safety.md) describes the repair.
@@ -32,7 +32,8 @@ On real processes, a recovery after a 30 s stop with an expiry of 25 s gave the 
 
 **Expired results.** The fencer reports a topic if a changed coordinator has aborted the last transaction, and retention may have removed that transaction's records from the topic. Its query fails with
 that reason, and `RESUME` accepts the risk. The transaction may well have been whole: that cannot be known any more.
+A leader that failed before the activation used to lose that report. The fencer now leaves the ID aborted or unchecked, so each later one reports the topic again.
 
 **Open.** No repair of that case exists. If the position is aborted and the result segment is deleted, Kafka holds the same bytes whether or not a consumer has read the rows as committed,
 so writing them again and omitting them are each wrong in one of the two histories. Rows whose position is committed could be computed again, which was not built (expected failure
-`completesASplitTransactionWhoseResultsHaveExpired`). The report is lost if the leader fails before it activates the generation, and is only an error in the log for a side output with a retention.
+`completesASplitTransactionWhoseResultsHaveExpired`). The report is only an error in the log for a side output with a retention.

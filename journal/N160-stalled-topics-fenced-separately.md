@@ -13,4 +13,4 @@ per topic then committed the aborted row of the second topic. Two runs on separa
 
 **Cost.** A transaction that hangs in one of those topics can block its consumers until the others are available too.
 
-**Not covered.** `WriterFencer` omits a topic that denies it access. By the code, a transaction that hangs there loses its abort in the same way; that was not reproduced.
+A topic that denies access lost its abort in the same way: see [N170](N170-denied-topic-loses-abort.md).

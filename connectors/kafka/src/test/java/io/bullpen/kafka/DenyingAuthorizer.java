@@ -37,7 +37,9 @@ public final class DenyingAuthorizer implements Authorizer {
     @Override
     public List<AuthorizationResult> authorize(AuthorizableRequestContext context, List<Action> actions) {
         return actions.stream()
-                .map(action -> action.operation() == DENIED_OPERATIONS_BY_TOPIC.get(action.resourcePattern().name())
+                .map(action -> action.operation()
+                                == DENIED_OPERATIONS_BY_TOPIC.get(
+                                        action.resourcePattern().name())
                         ? AuthorizationResult.DENIED
                         : AuthorizationResult.ALLOWED)
                 .toList();

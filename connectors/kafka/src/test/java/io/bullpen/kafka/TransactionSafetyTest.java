@@ -460,7 +460,8 @@ class TransactionSafetyTest {
     @Test
     void reportsNoExpiredResultsAfterWritingAnOmittedCommitMarker() throws Exception {
         LogPartition result = cluster.createPartition(resultTopic);
-        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first")), encodeValues(result, List.of("first"))));
+        writeChunks(
+                List.of(encodeValues(partitions.getFirst(), List.of("first")), encodeValues(result, List.of("first"))));
         writeWithoutMarker(partitions.getLast(), "first");
         coordinator.commitTransaction(producer);
         expireRecords(result);
@@ -619,7 +620,9 @@ class TransactionSafetyTest {
                 denied,
                 () -> assertThat(fenceKeyedWriter(name).unverifiedTopics()).containsExactly(resultTopic));
         assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE);
-        assertThat(List.of(partitions.getFirst(), result)).map(cluster::readValues).containsOnly(List.of("second"));
+        assertThat(List.of(partitions.getFirst(), result))
+                .map(cluster::readValues)
+                .containsOnly(List.of("second"));
     }
 
     @ParameterizedTest

@@ -201,7 +201,8 @@ final class TransactionRepairer {
         return missing;
     }
 
-    private void recordUnverifiedTopics(TailFinder finder, Map<LogPartition, ProducerTail> tails, Predicate<ProducerTail> mayBeSplit) {
+    private void recordUnverifiedTopics(
+            TailFinder finder, Map<LogPartition, ProducerTail> tails, Predicate<ProducerTail> mayBeSplit) {
         tails.forEach((partition, tail) -> {
             if (partition.topic().equals(topics.getFirst()) && mayBeSplit.test(tail)) {
                 unverifiedTopics.addAll(excludedTopics);

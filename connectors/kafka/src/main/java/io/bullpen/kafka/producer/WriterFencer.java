@@ -125,8 +125,9 @@ public final class WriterFencer {
             requests.put(id, request);
         }
         // The writer of an unchecked ID is fenced. Marking it again would make every other fencer repeat its check.
-        List<TransactionStatus> unchecked =
-                statuses.stream().filter(status -> status.isUnchecked() && pendingIds.contains(status.transactionalId())).toList();
+        List<TransactionStatus> unchecked = statuses.stream()
+                .filter(status -> status.isUnchecked() && pendingIds.contains(status.transactionalId()))
+                .toList();
         unchecked.forEach(status -> requests.remove(status.transactionalId()));
         Map<String, Integer> expectedEpochs = statuses.stream()
                 .collect(Collectors.toMap(TransactionStatus::transactionalId, status -> status.epoch() + 1));
