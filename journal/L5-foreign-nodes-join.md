@@ -13,7 +13,6 @@ leader held the original's sequencer, and a worker reported to another cluster's
 use the verification of F16. A leader sends holds only to addresses whose heartbeats it has received, and a worker answers only
 its leader's profile requests.
 
-Messages between workers carry no cluster identity. They go only to the addresses of a generation's tasks, and a failed link stops
-those tasks.
+[N179](N179-task-accepts-other-cluster.md) covers messages between workers.
 
 The reproduction script passes after the fix, unchanged.

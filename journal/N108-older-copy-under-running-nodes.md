@@ -10,4 +10,4 @@ and a leader could append a transaction that skips versions.
 A node now exits if confirmed leaders report an end below the offset that it had read before it asked. A new leader makes that request before its first write.
 A copy with the whole catalog needs no check: it refuses the writers' newer epochs, and the recovery starts from its positions.
 
-Not covered: a node that reaches the copy only after new nodes have extended its catalog beyond that node's offset.
+[N178](N178-older-catalog-has-grown.md) covers a node that reaches the copy only after new nodes have extended its catalog beyond that node's offset.

@@ -12,4 +12,4 @@
 
 **Cost.** A query that starts before the gap reads from the first retained record. Once retention has removed a part of the records before the gap, no mark gives it the watermark there, as before N83.
 
-**Lead.** Arrival bounds and schema offsets are still cut by epoch, because surviving records need them. Those of replaced records can therefore apply to the refill. The tester's case for arrival bounds showed no wrong outcome, and schema offsets were not tested.
+Arrival bounds and schema offsets are the subject of [N150](N150-idle-truncation-misleads-start.md).

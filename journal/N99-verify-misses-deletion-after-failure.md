@@ -13,4 +13,4 @@ on which `verify`, the warning of `audit`, the offsets of gaps and the completio
 
 **Cost.** One more catalog write in such a statement.
 
-**Not covered.** The catalog has no ID of a result topic, so a deletion remains unnoticed if another client creates the topic again before the statement.
+[N176](N176-result-topic-created-again.md) covers a topic that another client creates again before the statement.

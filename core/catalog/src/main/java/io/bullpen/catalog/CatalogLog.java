@@ -11,6 +11,7 @@ import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.Iterator;
@@ -46,6 +47,7 @@ public final class CatalogLog {
     private volatile Catalog catalog = Catalog.EMPTY;
     private @Nullable String topicId;
     private volatile long nextOffset;
+    private long lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
     private int fetchWaitMillis = FETCH_WAIT_MILLIS;
     private int nextFetchWaitMillis = FETCH_WAIT_MILLIS;
 
@@ -211,7 +213,7 @@ public final class CatalogLog {
         }
         fetchWaitMillis = nextFetchWaitMillis;
         scope.whenDone(
-                reader.fetch(List.of(new PartitionFetch(partition, topicId, nextOffset, FETCH_BYTES)), fetchWaitMillis),
+                reader.fetch(List.of(createFetch()), fetchWaitMillis),
                 results -> {
                     applyRecords(results.getFirst());
                     fetchRecords(reader);
@@ -225,16 +227,49 @@ public final class CatalogLog {
                 });
     }
 
+    /** A request for all records compares {@code lastFingerprint} only after a new connection, and any other one each time. */
+    private PartitionFetch createFetch() {
+        return lastFingerprint == ReadPosition.UNKNOWN_FINGERPRINT
+                ? new PartitionFetch(partition, topicId, nextOffset, FETCH_BYTES)
+                : new PartitionFetch(partition, topicId, nextOffset, FETCH_BYTES, ReadPosition.UNKNOWN_EPOCH)
+                        .withLastFingerprint(lastFingerprint);
+    }
+
+    /** Fails the scope if the last batch that was read has been replaced, as in an older copy that has grown since. */
+    private void retryUnlessReplaced(LogReader reader, Throwable fetchFailure) {
+        if (PartitionFetch.reportsCompaction(String.valueOf(fetchFailure.getMessage()), partition.topic())) {
+            lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
+        }
+        if (lastFingerprint == ReadPosition.UNKNOWN_FINGERPRINT) {
+            retryFetch(reader, fetchFailure);
+            return;
+        }
+        scope.whenDone(
+                reader.fetch(List.of(createFetch().createLastBatchFetch()), 0),
+                results -> {
+                    long fingerprint = results.getFirst().findFingerprint(nextOffset);
+                    if (fingerprint == ReadPosition.UNKNOWN_FINGERPRINT || fingerprint == lastFingerprint) {
+                        retryFetch(reader, fetchFailure);
+                    } else {
+                        scope.fail(new IllegalStateException(
+                                "topic \"%s\" has other records below offset %d than this node has read, so Kafka has an older copy; restart all nodes"
+                                        .formatted(partition.topic(), nextOffset)));
+                    }
+                },
+                failure -> retryFetch(reader, failure));
+    }
+
     private void skipDeletedRecords(LogReader reader, Throwable fetchFailure) {
         scope.whenDone(
                 checkTopic().thenCompose(_ -> listCheckedOffsets()),
                 offsets -> {
                     OffsetRange retained = offsets.getFirst();
                     if (retained.start() <= nextOffset) {
-                        retryFetch(reader, fetchFailure);
+                        retryUnlessReplaced(reader, fetchFailure);
                         return;
                     }
                     nextOffset = retained.start();
+                    lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
                     codec.skipToSnapshot(retained);
                     fetchRecords(reader);
                 },
@@ -252,6 +287,9 @@ public final class CatalogLog {
             updated = codec.applyRecord(updated, fetched.records());
         }
         lastFetchMillis = scope.getElapsedMillis();
+        if (fetched.nextOffset() > nextOffset) {
+            lastFingerprint = fetched.findFingerprint(fetched.nextOffset());
+        }
         nextOffset = fetched.nextOffset();
         if (codec.checkComplete(nextOffset)) {
             appliedOffset = nextOffset;

@@ -229,13 +229,19 @@ public final class CutTimes {
         BranchSignature oldOther = oldBranches.get(otherIndex);
         BranchSignature newBranch = newBranches.get(index);
         BranchSignature newOther = newBranches.get(otherIndex);
-        // Column order covers renamed columns, and column names cover a value that recurs in another column.
+        // Column names cover a value that recurs in another column, and column indexes do so after a renaming.
         return changesDifferences(oldBranch, oldOther, newBranch, newOther)
                 || changesDifferences(
                         oldBranch.retainCommonColumns(newBranch),
                         oldOther.retainCommonColumns(newOther),
                         newBranch.retainCommonColumns(oldBranch),
-                        newOther.retainCommonColumns(oldOther));
+                        newOther.retainCommonColumns(oldOther))
+                || (newBranch.renamesColumnOf(oldBranch)
+                        && changesDifferences(
+                                oldBranch.withColumnIndexes(),
+                                oldOther.withColumnIndexes(),
+                                newBranch.withColumnIndexes(),
+                                newOther.withColumnIndexes()));
     }
 
     private static boolean changesDifferences(

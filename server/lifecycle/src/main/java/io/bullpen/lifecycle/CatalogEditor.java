@@ -65,7 +65,8 @@ public final class CatalogEditor {
     private final StatementQueue queue;
     private final Set<String> exemptDependents;
 
-    private record CachedTail(StreamTable table, String topicId, StreamTail tail) {}
+    /** {@code nextId} is that of the catalog after the last scan of {@code tail}. */
+    private record CachedTail(StreamTable table, String topicId, StreamTail tail, int nextId) {}
 
     /** Creates an editor that translates queries, parses rows and decodes records on {@code executor}. */
     public CatalogEditor(
@@ -364,15 +365,29 @@ public final class CatalogEditor {
         return attempt.apply(stream -> usedTails
                         .computeIfAbsent(stream.table().name(), _ -> takeTail(stream))
                         .tail())
-                .whenComplete((_, _) -> tailsByTable.putAll(usedTails));
+                .whenComplete((_, _) -> usedTails.forEach((name, used) -> tailsByTable.put(
+                        name,
+                        new CachedTail(
+                                used.table(),
+                                used.topicId(),
+                                used.tail(),
+                                control.getCatalog().nextId()))));
     }
 
     private CachedTail takeTail(StreamEntry stream) {
         CachedTail cached = tailsByTable.remove(stream.table().name());
+        Catalog catalog = control.getCatalog();
+        // Only a dataflow that has read the topic ever since shows that no scanned record was truncated.
         return cached != null
                         && cached.table().equals(stream.table())
                         && cached.topicId().equals(stream.topicId())
+                        && catalog.listDataflows(stream.table().name()).stream()
+                                .anyMatch(dataflow -> dataflow.id() < cached.nextId() && dataflow.error() == null)
                 ? cached
-                : new CachedTail(stream.table(), stream.topicId(), new StreamTail(log, executor, stream.table()));
+                : new CachedTail(
+                        stream.table(),
+                        stream.topicId(),
+                        new StreamTail(log, executor, stream.table()),
+                        catalog.nextId());
     }
 }

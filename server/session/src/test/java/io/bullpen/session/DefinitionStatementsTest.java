@@ -283,6 +283,9 @@ class DefinitionStatementsTest extends SessionFixture {
             1 AS x, 1 AS y; 2, 1; 2 AS x, 1 AS y; 2, 2
             1 AS x, 2 AS y; 2, 1; 1 AS y, 2 AS x; 2, 1
             1 AS x; 2; 2 AS x, 1 AS y; 1, 2
+            1 AS x, 1 AS y; 2, 1; 2 AS p, 1 AS q; 2, 2
+            1 AS x, 1 AS y; 2, 1; 2 AS x, 1 AS q; 2, 2
+            1 AS x; 2; 2 AS p, 1 AS q; 1, 2
             """)
     void refusesToMoveABranchWhoseLabelsRecurInAnotherColumn(
             String oldFirst, String oldSecond, String newFirst, String newSecond) throws InterruptedException {

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * Describes the union branches that share a timing: a join delay, windows or sessions. It serves only for comparison.
  *
  * @param timing differs between two branches of a plan if their results can have different times
- * @param contents the rows and then the values of the branches, described without their timing
- * @param columnNames the names of the first values in {@code contents}; the others are predicates
+ * @param contents the rows and then the values of the branches, described without their timing, and last their windows
+ * @param columnNames the names of the first values in {@code contents}; the other values are predicates
  */
 public record BranchSignature(List<Object> timing, List<Object> contents, List<String> columnNames) {
     private static final Window PLACEHOLDER_WINDOW = new Window(Window.Kind.TUMBLE, 1, 1, 0);
@@ -40,6 +40,20 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         commonNames.forEach(name -> retained.add(List.of(name, contents.get(1 + columnNames.indexOf(name)))));
         retained.addAll(contents.subList(1 + columnNames.size(), contents.size()));
         return new BranchSignature(timing, retained, commonNames);
+    }
+
+    /** Returns true if this signature and {@code other} each have a column name that the other lacks. */
+    public boolean renamesColumnOf(BranchSignature other) {
+        return !columnNames.containsAll(other.columnNames) && !other.columnNames.containsAll(columnNames);
+    }
+
+    /** Returns this signature with each column's value paired with its index. */
+    public BranchSignature withColumnIndexes() {
+        List<Object> indexed = new ArrayList<>(contents);
+        for (int index = 1; index <= columnNames.size(); index++) {
+            indexed.set(index, List.of(index, contents.get(index)));
+        }
+        return new BranchSignature(timing, indexed, columnNames);
     }
 
     /** Returns the elements of {@link #contents} that differ from those of {@code other} at the same index. */
@@ -103,6 +117,10 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         List<Object> contents = new ArrayList<>();
         contents.add(SessionSignature.describeRows(untimed));
         values.forEach(value -> contents.add(SessionSignature.describeValue(unfiltered, value)));
+        // Branches with different join delays can differ in nothing else than their windows.
+        contents.add(new LogicalPlan(new ProjectNode(node, List.of()), List.of())
+                .getTimeRequirements()
+                .windows());
         return contents;
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.host;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -27,7 +28,7 @@ public interface TaskHost {
     CompletableFuture<Catalog> readLatestCatalog();
 
     /** Delivers messages between two tasks in order, unless the link fails. */
-    void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message);
+    void sendMessage(Generation.TaskSlot slot, TaskId receiver, int senderIndex, TaskMessage message);
 
     /** Runs {@code action} with low priority on the threads of this worker's other tasks in the generation of {@code task}. Any thread may call it. */
     void runInOtherTasks(TaskId task, Runnable action);

@@ -64,7 +64,7 @@ public final class StepPublisher {
     private void publishSteps() {
         for (Generation standby : standbys) {
             host.sendMessage(
-                    standby.tasks().get(TaskLinks.SEQUENCER_TASK).address(),
+                    standby.tasks().get(TaskLinks.SEQUENCER_TASK),
                     new TaskId(task.id().dataflowId(), standby.number(), TaskLinks.SEQUENCER_TASK),
                     TaskLinks.SEQUENCER_TASK,
                     new TaskMessage.ActiveSteps(

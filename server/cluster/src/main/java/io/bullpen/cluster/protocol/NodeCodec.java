@@ -18,7 +18,7 @@ import java.util.List;
  * <pre>
  * control: | 0 | JSON |
  * bundle:  | 1 | header length: int32 | header | the rows and records of all shuffle messages |
- * header:  | dataflow | generation | receiver | sender | step | stage | round | relayed: byte | continued: byte | shuffle message* |
+ * header:  | dataflow | generation | receiver | incarnation | sender | step | stage | round | relayed: byte | continued: byte | shuffle message* |
  * shuffle message:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
  * </pre>
  */
@@ -30,8 +30,14 @@ public final class NodeCodec {
     private NodeCodec() {}
 
     public static List<ByteSlice> encodeMessage(NodeMessage message) {
-        return message instanceof NodeMessage.TaskEnvelope(TaskId receiver, int sender, TaskMessage.Bundle bundle)
-                ? encodeBundle(receiver, sender, bundle)
+        return message
+                        instanceof
+                        NodeMessage.TaskEnvelope(
+                                TaskId receiver,
+                                long incarnation,
+                                int sender,
+                                TaskMessage.Bundle bundle)
+                ? encodeBundle(receiver, incarnation, sender, bundle)
                 : List.of(ByteSlice.of(new byte[] {CONTROL}), JSON.encodeValue(message));
     }
 
@@ -46,11 +52,13 @@ public final class NodeCodec {
         };
     }
 
-    private static List<ByteSlice> encodeBundle(TaskId receiver, int sender, TaskMessage.Bundle bundle) {
+    private static List<ByteSlice> encodeBundle(
+            TaskId receiver, long incarnation, int sender, TaskMessage.Bundle bundle) {
         ByteWriter header = new ByteWriter();
         header.writeVarint(receiver.dataflowId());
         header.writeVarint(receiver.generation());
         header.writeVarint(receiver.index());
+        header.writeVarint(incarnation);
         header.writeVarint(sender);
         header.writeVarint(bundle.step());
         header.writeVarint(bundle.stage());
@@ -83,6 +91,7 @@ public final class NodeCodec {
 
     private static NodeMessage decodeBundle(ByteReader header, ByteReader body) {
         TaskId receiver = new TaskId(header.readVarintAsInt(), header.readVarintAsInt(), header.readVarintAsInt());
+        long incarnation = header.readVarint();
         int sender = header.readVarintAsInt();
         long step = header.readVarint();
         int stage = header.readVarintAsInt();
@@ -94,7 +103,10 @@ public final class NodeCodec {
             shuffleMessages.add(decodeMessage(header, body));
         }
         return new NodeMessage.TaskEnvelope(
-                receiver, sender, new TaskMessage.Bundle(step, stage, round, relayed, continued, shuffleMessages));
+                receiver,
+                incarnation,
+                sender,
+                new TaskMessage.Bundle(step, stage, round, relayed, continued, shuffleMessages));
     }
 
     private static ShuffleMessage decodeMessage(ByteReader header, ByteReader body) {

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between nodes. */
 public sealed interface NodeMessage {
-    /** Carries a message between two tasks. */
-    record TaskEnvelope(TaskId receiver, int senderIndex, TaskMessage message) implements NodeMessage {}
+    /** Carries a message between two tasks. {@code incarnation} is that of the receiver's worker. Another cluster can have a task with the same ID at its address. */
+    record TaskEnvelope(TaskId receiver, long incarnation, int senderIndex, TaskMessage message)
+            implements NodeMessage {}
 
     /**
      * Tells the leader that a worker is alive, and what it runs.

@@ -197,10 +197,12 @@ public final class Worker implements AutoCloseable {
     }
 
     private void onMessage(NodeMessage message) {
-        if (message instanceof NodeMessage.TaskEnvelope(TaskId receiver, int senderIndex, TaskMessage content)) {
+        if (message
+                instanceof
+                NodeMessage.TaskEnvelope(TaskId receiver, long incarnation, int senderIndex, TaskMessage content)) {
             // Only a first progress report can precede its receiver, and the sequencer asks for those again.
             Task task = tasks.get(receiver);
-            if (task != null) {
+            if (task != null && incarnation == identity.incarnation()) {
                 task.deliverMessage(senderIndex, content);
             }
         } else if (message instanceof NodeMessage.CheckpointRequest(TaskId task)) {
@@ -378,12 +380,12 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public void sendMessage(String address, TaskId receiver, int senderIndex, TaskMessage message) {
-            NodeMessage envelope = new NodeMessage.TaskEnvelope(receiver, senderIndex, message);
-            if (address.equals(identity.address())) {
+        public void sendMessage(Generation.TaskSlot slot, TaskId receiver, int senderIndex, TaskMessage message) {
+            NodeMessage envelope = new NodeMessage.TaskEnvelope(receiver, slot.incarnation(), senderIndex, message);
+            if (slot.address().equals(identity.address())) {
                 onMessage(envelope);
             } else {
-                environment.sendMessage(address, envelope);
+                environment.sendMessage(slot.address(), envelope);
             }
         }
 

@@ -21,6 +21,7 @@ class NodeCodecFuzzTest {
         Stream<NodeMessage> messages = Stream.of(
                 new NodeMessage.TaskEnvelope(
                         task,
+                        10,
                         4,
                         new TaskMessage.Bundle(
                                 5,

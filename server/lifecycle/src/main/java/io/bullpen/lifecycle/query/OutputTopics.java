@@ -1,11 +1,14 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.RowCounts;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
@@ -59,10 +62,35 @@ public final class OutputTopics {
         return context.log()
                 .describeTopic(entry.topic())
                 .thenCompose(existing -> existing.isPresent()
-                        ? CompletableFuture.allOf()
+                        ? recordDeletionIfRecreated(context, entry)
                         : recordDeletion(context, entry)
                                 .thenCompose(_ -> createTopic(
                                         context, entry.topic(), entry.query().partitionCount(), configuration)));
+    }
+
+    /** Retention never lowers an end offset, so a topic that ends at 0 is not the one in which rows were committed. */
+    private static CompletableFuture<Void> recordDeletionIfRecreated(ChangeContext context, QueryEntry entry) {
+        return listOffsetsIfPresent(context, entry.topic())
+                .thenCompose(offsets ->
+                        offsets.stream().allMatch(range -> range.end() == 0) && hasCommittedRows(context, entry)
+                                ? recordDeletion(context, entry)
+                                : CompletableFuture.allOf());
+    }
+
+    /** Returns true if a version of {@code entry} has committed a row since the last recorded deletion of its topic. */
+    private static boolean hasCommittedRows(ChangeContext context, QueryEntry entry) {
+        Catalog catalog = context.catalog();
+        int lastDeletedId = catalog.failures().stream()
+                .filter(failure -> failure.topicDeleted() && failure.topic().equals(entry.topic()))
+                .mapToInt(QueryFailure::lastVersionId)
+                .reduce(Integer.MIN_VALUE, Math::max);
+        ClusterStatus status = context.control().getStatus();
+        List<RowCounts> counts = catalog.dataflows().values().stream()
+                .flatMap(dataflow -> ClusterStatus.listRowCounts(dataflow, status.listTasks(dataflow)).stream())
+                .toList();
+        return QueryLineage.of(catalog, entry).versions().stream()
+                .map(version -> version.query().id())
+                .anyMatch(id -> id > lastDeletedId && counts.stream().anyMatch(part -> part.countResults(id) > 0));
     }
 
     /**

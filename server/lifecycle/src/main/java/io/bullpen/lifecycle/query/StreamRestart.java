@@ -146,7 +146,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
 
     private CompletableFuture<Start> startAfterTruncation(SourceLoss loss, List<OffsetRange> retained) {
         return Futures.collectAll(streamReadPositions()
-                        .map(positions -> loss.findSurvivingEnds(positions, retained))
+                        .map(positions -> loss.findSurvivingEnds(positions, retained, context.listMarks(getTable())))
                         .toList())
                 .thenCompose(endsByDataflow -> {
                     IntToLongFunction survivingEnd = partition -> endsByDataflow.stream()

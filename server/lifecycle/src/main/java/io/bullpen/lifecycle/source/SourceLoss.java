@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.source;
 
+import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.source.TopicScanner;
@@ -55,7 +56,7 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
 
     /** Returns for each partition the first offset that was truncated after it was read, or else the end of {@code retained}. */
     public CompletableFuture<List<Long>> findSurvivingEnds(
-            Map<Integer, ReadPosition> readPositions, List<OffsetRange> retained) {
+            Map<Integer, ReadPosition> readPositions, List<OffsetRange> retained, List<ReplayMark> marks) {
         List<Long> ends =
                 new ArrayList<>(retained.stream().map(OffsetRange::end).toList());
         LogReader reader = log.openReader();
@@ -67,11 +68,12 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
             search = search.thenCompose(_ -> checkTruncated(Map.of(index, read), retained))
                     .thenCompose(truncated -> truncated
                             ? findEpochEnd(
-                                    reader,
-                                    index,
-                                    read.leaderEpoch(),
-                                    range.start(),
-                                    Math.min(read.offset(), range.end()))
+                                            reader,
+                                            index,
+                                            read.leaderEpoch(),
+                                            range.start(),
+                                            Math.min(read.offset(), range.end()))
+                                    .thenCompose(epochEnd -> findRefillStart(index, range.start(), epochEnd, marks))
                             : CompletableFuture.completedFuture(range.end()))
                     .thenAccept(endOffset -> ends.set(index, endOffset));
         }
@@ -85,7 +87,7 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     public CompletableFuture<StreamEntry> omitTruncatedHistory(List<OffsetRange> retained) {
         return checkTruncated(stream.lastReadPositions(), retained)
                 .thenCompose(truncated -> truncated
-                        ? findSurvivingEnds(stream.lastReadPositions(), retained)
+                        ? findSurvivingEnds(stream.lastReadPositions(), retained, stream.marks())
                                 .thenApply(ends -> stream.truncateAt(ends::get, retained, selectSideOutputsBelow(ends))
                                         .withoutMarksAbove(partition ->
                                                 retained.get(partition).start()))
@@ -100,6 +102,21 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                 .filter(range -> range.start() < range.end())
                 .toList());
         return selected;
+    }
+
+    /** Returns the first offset in {@code [startOffset, endOffset)} whose record contradicts {@code marks}, or else {@code endOffset}. */
+    private CompletableFuture<Long> findRefillStart(
+            int partition, long startOffset, long endOffset, List<ReplayMark> marks) {
+        List<SourcePoint> points = marks.stream()
+                .flatMap(mark -> mark.findPoint(partition).stream())
+                .toList();
+        long readOffset = points.stream().mapToLong(SourcePoint::offset).reduce(0, Math::max);
+        long watermarkNanos =
+                points.stream().mapToLong(SourcePoint::watermarkNanos).reduce(Long.MIN_VALUE, Math::max);
+        return startOffset >= endOffset || watermarkNanos == Long.MIN_VALUE
+                ? CompletableFuture.completedFuture(endOffset)
+                : new RefillSearch(log, executor, stream, new SourcePoint(partition, readOffset, watermarkNanos))
+                        .findFirstOffset(new OffsetRange(startOffset, endOffset));
     }
 
     /** Finds by binary search the first offset from {@code startOffset} on whose record has an epoch above {@code leaderEpoch}. */

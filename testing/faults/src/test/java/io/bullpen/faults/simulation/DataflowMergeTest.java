@@ -141,6 +141,32 @@ class DataflowMergeTest extends CatchUpFixture {
         assertOutputIsCurrent("fast");
     }
 
+    /** Slow commits keep the latency of the primary high, as a loaded machine does. */
+    @Test
+    void mergesResumedQueriesAfterTheDeferralUnderLastingLatency() {
+        startCluster("off");
+        List<String> queries = List.of("first", "second", "third");
+        queries.forEach(query -> execute("CREATE QUERY %s AS %s".formatted(query, TOTALS)));
+        runFeed(3000);
+        queries.forEach(query -> log.setWritable("bullpen.results." + query, false));
+        runFeed(10_000);
+        queries.forEach(query -> log.setWritable("bullpen.results." + query, true));
+        cluster.getProcess("worker").delayCommits("bullpen.output." + getDataflowId("totals") + ".", 700);
+        runFeed(3000);
+        queries.forEach(query -> execute("ALTER QUERY %s RESUME".formatted(query)));
+
+        runFeed(150_000);
+        for (String query : queries) {
+            assertThat(getDataflowId(query)).isNotEqualTo(getDataflowId("totals"));
+            assertThat(countRecords("bullpen.results." + query))
+                    .isGreaterThanOrEqualTo(countRecords("bullpen.results.totals") - 20);
+        }
+        runFeed(60_000);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+    }
+
     @Test
     void endsAStoredVersionThatHasNeitherAnEndNorASuccessor() {
         startCluster("off");

@@ -142,6 +142,21 @@ class ForeignClusterTest extends ClusterFixture {
     }
 
     @Test
+    void exitsWhenAnOlderCopyOfTheCatalogHasGrownBeyondItsOffset() {
+        LogPartition catalog = Namespace.DEFAULT.getCatalogPartition();
+        long endOffset = log.listOffsets(catalog.topic()).getFirst().end();
+        RecordCursor first = log.readCommitted(catalog, 0).records();
+        assertThat(first.advance()).isTrue();
+
+        log.restoreBackup(catalog, 2);
+        for (long offset = 2; offset <= endOffset; offset++) {
+            log.appendRecord(catalog, first.getKey(), first.getValue(), first.listHeaders());
+        }
+
+        assertThatThrownBy(() -> simulator.runFor(20_000)).rootCause().hasMessageContaining("older copy");
+    }
+
+    @Test
     void keepsTheIdOfAWorkerWhoseDuplicateReachesANewLeaderFirst() {
         cluster.getProcess("coordinator").kill();
         cluster.startWorker("duplicate", "worker", 1);

@@ -60,11 +60,24 @@ class IdleTableTruncationTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N150", message = "late records")
     void reportsALateRecordAtAnOffsetThatARestoredBrokerUsesAgain() {
         log.restoreBackup(PARTITION, 10);
 
         assertNewLateRecordIsReported();
+    }
+
+    /** The late record is the first of the refill, and no newer than the records that it replaces. */
+    @Test
+    @ExpectedFailure(bug = "N150", message = "late records")
+    void reportsALateRecordWithAnOldTimeThatBeginsARefill() {
+        log.restoreBackup(PARTITION, 10);
+        appendEvent(0, 3_600_000);
+        runFeed(30_000);
+
+        execute("CREATE QUERY names WITH ('start' = 'earliest') AS SELECT name FROM events");
+        runFeed(5000);
+
+        assertThat(countRecords("bullpen.late.events")).as("late records").isEqualTo(2);
     }
 
     private void assertNewLateRecordIsReported() {

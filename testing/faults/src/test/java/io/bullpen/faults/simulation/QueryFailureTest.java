@@ -479,6 +479,44 @@ class QueryFailureTest extends ClusterFixture {
         assertContinuesAfterDeletion(statement);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER QUERY sums RESUME", "CREATE OR REPLACE QUERY sums AS " + TOTALS})
+    void recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain(String statement) {
+        failWithPartialOutput();
+        log.setWritable(TOPIC, true);
+        int deletedCount = countRecords(TOPIC);
+        int partitionCount = log.listOffsets(TOPIC).size();
+        log.deleteTopic(TOPIC);
+        log.ensureTopic(TOPIC, partitionCount);
+
+        executeAfterCompletion(statement);
+        runFeed(10_000);
+
+        simulator.runFor(3000);
+        assertThat(deletedCount + countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
+        assertOutputEqualsReference();
+        assertThat(getCatalog().failures()).isNotEmpty().allMatch(QueryFailure::topicDeleted);
+    }
+
+    /** The new topic is empty because it has refused every row. */
+    @Test
+    void recordsNoDeletionOfATopicThatNeverHadARow() {
+        log.deleteTopic(TOPIC);
+        assertFailsAlone("sums", "was deleted");
+        cluster.getProcess("worker").pause(500);
+        executeAfterCompletion("ALTER QUERY sums RESUME");
+        log.setWritable(TOPIC, false);
+        assertFailsAlone("sums", "denies writes");
+        log.setWritable(TOPIC, true);
+        assertThat(log.listOffsets(TOPIC)).allMatch(offsets -> offsets.end() == 0);
+
+        executeAfterCompletion("ALTER QUERY sums RESUME");
+
+        assertThat(getCatalog().failures())
+                .extracting(QueryFailure::topicDeleted)
+                .containsExactly(true, false);
+    }
+
     @Test
     void refusesADropUntilEveryPartitionIsComplete() {
         failWithPartialOutput();

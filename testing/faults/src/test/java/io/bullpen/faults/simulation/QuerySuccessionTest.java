@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -11,6 +12,7 @@ import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -329,6 +331,23 @@ class QuerySuccessionTest extends SuccessionFixture {
         replaceQuery(exchangeBranchLabels(sql));
 
         assertEachRowHasOneResult(2);
+    }
+
+    /** Only the window size distinguishes the branches, so each delay would get the windows of the other. */
+    @Test
+    void refusesToExchangeTheWindowsOfBranchesWithDifferentDelays() {
+        BiFunction<Integer, Integer, String> formatBranches =
+                (firstSeconds, secondSeconds) -> formatJoin(formatBars(firstSeconds), ROWS, 2) + " UNION ALL "
+                        + formatJoin(formatBars(secondSeconds), ROWS, 10);
+        execute("CREATE QUERY actual AS " + formatBranches.apply(1, 4));
+        runFeed(20_000);
+
+        Throwable refusal = catchThrowable(() -> replaceQuery(formatBranches.apply(4, 1)));
+        runFeed(40_000);
+
+        assertThat(readResults("actual")).doesNotHaveDuplicates();
+        assertThat(refusal).hasMessageContaining("cannot change several branches");
+        replaceQuery(formatBranches.apply(2, 4));
     }
 
     @Test

@@ -52,6 +52,20 @@ class QuerySuspensionTest extends ClusterFixture {
         assertThat(log.listOffsets(stateTopic)).isEmpty();
     }
 
+    @Test
+    void recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain() {
+        suspendQuery(TOTALS);
+        int partitionCount = log.listOffsets("bullpen.results.actual").size();
+        log.deleteTopic("bullpen.results.actual");
+        log.ensureTopic("bullpen.results.actual", partitionCount);
+
+        execute(RESUME);
+        runFeed(25_000);
+
+        assertOutputEqualsReference();
+        assertThat(getCatalog().failures()).singleElement().matches(QueryFailure::topicDeleted);
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
     void recordsATopicDeletionDuringTheSuspension(boolean hasWindows, boolean isReplaced) {

@@ -8,6 +8,7 @@ import io.bullpen.catalog.SourceGap;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditSnapshot;
@@ -27,6 +28,8 @@ class SourceGapTest extends ClusterFixture {
     private static final String RESUME = "ALTER TABLE events RESUME AFTER GAP";
     private static final String COUNTS_TOPIC = "bullpen.results.counts";
     private static final LogPartition DAMAGED_PARTITION = new LogPartition("events", 1);
+    private static final String REFILLED_ROW = "{\"name\":\"refill\"}";
+    private static final int REFILL_COUNT = 1000;
 
     enum Loss {
         RETENTION,
@@ -242,6 +245,107 @@ class SourceGapTest extends ClusterFixture {
         runFeed(10_000);
 
         assertThat(readResults("replay")).hasSize(refillCount);
+    }
+
+    /** The partitions have fewer offsets after the gap than the last statement before it had scanned. */
+    @Test
+    void startsAtLatestWithoutTheScanOfTruncatedRecords() {
+        for (int index = 0; index < 5000; index++) {
+            appendEvent(0, 0);
+            appendEvent(1, 0);
+        }
+        runFeed(3000);
+        execute("CREATE QUERY earlier AS SELECT name FROM events");
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(new LogPartition("events", 0), 10);
+        log.truncateRecords(DAMAGED_PARTITION, 10);
+        cluster.restartNode("worker");
+        runFeed(15_000);
+        execute(RESUME);
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 5000);
+        cluster.getProcess("worker").delayRequests("events", 8000);
+        runFeed(5000);
+        appendEvent(0, "backlog", 0);
+        runFeed(1000);
+
+        execute("CREATE QUERY later AS SELECT name FROM events");
+        runFeed(8000);
+
+        assertThat(readResults("later")).isNotEmpty().noneMatch(result -> result.contains("backlog"));
+    }
+
+    @Test
+    void appliesNoArrivalBoundOfReplacedRecordsToTheRefill() {
+        long backupOffset = log.listOffsets("events").get(1).end();
+        runFeed(1000);
+        appendFutureRecord();
+
+        restoreAndRefill(backupOffset);
+
+        assertThat(readResults("replay"))
+                .as("refilled rows")
+                .containsOnly(REFILLED_ROW)
+                .hasSize(REFILL_COUNT);
+    }
+
+    @Test
+    void keepsTheArrivalBoundOfARecordThatSurvivesARestore() {
+        appendFutureRecord();
+        long backupOffset = log.listOffsets("events").get(1).end();
+        runFeed(1000);
+
+        restoreAndRefill(backupOffset);
+
+        assertThat(readResults("replay")).containsOnly(REFILLED_ROW).hasSize(REFILL_COUNT);
+    }
+
+    /** A refilled record within the bound has the offset and the time that a surviving future record could have. */
+    @Test
+    @ExpectedFailure(bug = "N150", message = "refilled rows")
+    void appliesNoArrivalBoundToARefillThatBeginsWithinIt() {
+        long backupOffset = log.listOffsets("events").get(1).end();
+        appendFutureRecord();
+
+        restoreAndRefill(backupOffset);
+
+        assertThat(readResults("replay")).as("refilled rows").hasSize(REFILL_COUNT);
+    }
+
+    /** Only a record that precedes {@code ADD COLUMN} is accepted with a value of another type. */
+    @Test
+    void appliesNoColumnAdditionOfReplacedRecordsToTheRefill() {
+        long backupOffset = log.listOffsets("events").get(1).end();
+        runFeed(1000);
+        execute("ALTER TABLE events ADD COLUMN venue INT");
+
+        restoreAndRefill(backupOffset);
+
+        assertThat(readResults("replay")).hasSize(REFILL_COUNT - 1);
+    }
+
+    private void appendFutureRecord() {
+        log.useCreateTime("events");
+        long futureMillis = simulator.getEpochMillis() + MAX_FUTURE_SKEW_MILLIS + 5000;
+        String row = "{\"name\":\"future\",\"event_time\":%d}".formatted(futureMillis);
+        log.appendRecord(DAMAGED_PARTITION, futureMillis, null, ByteSlice.ofUtf8(row), Map.of());
+        runFeed(5000);
+        assertThat(getCatalog().getStream("events").arrivalBounds()).isNotEmpty();
+    }
+
+    /** Only the first new record has a {@code venue}. Then resumes the table, and creates the query {@code replay} of all records that the feed has not written. */
+    private void restoreAndRefill(long backupOffset) {
+        runFeed(70_000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        simulator.runFor(1000);
+        log.restoreBackup(DAMAGED_PARTITION, backupOffset);
+        String row = "{\"name\":\"refill\",\"venue\":\"XNYS\",\"event_time\":%d}".formatted(simulator.getEpochMillis());
+        log.appendRecord(DAMAGED_PARTITION, null, ByteSlice.ofUtf8(row), Map.of());
+        IntStream.range(1, REFILL_COUNT).forEach(_ -> appendEvent(DAMAGED_PARTITION.index(), "refill", 0));
+        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(15_000);
+        execute(RESUME);
+        execute("CREATE QUERY replay WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name NOT LIKE 'k%'");
+        runFeed(10_000);
     }
 
     private void setFee(long fee) {

@@ -6,6 +6,9 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.Transport;
+import io.bullpen.simulation.SimulatedProcess;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -37,6 +40,37 @@ class StandbyTest extends ClusterFixture {
 
         assertThat(measureLongestGapMillis(3000)).isLessThanOrEqualTo(1000);
         assertThat(listCopies()).containsExactly(Set.of("spare"));
+        assertOutputEqualsReference();
+    }
+
+    /** A cluster without a leader keeps sending to the address of its standby, which this cluster's standby has taken. */
+    @Test
+    void ignoresTheStepsOfAnotherCluster() {
+        StandbyTest other = new StandbyTest();
+        other.simulator.runFor(10_000);
+        other.startCopies();
+        other.cluster.getProcess("coordinator").kill();
+        other.cluster.getProcess("spare").kill();
+        Transport relay = cluster.getNetwork().createTransport(new SimulatedProcess(simulator), "relay");
+        other.cluster
+                .getNetwork()
+                .createTransport(new SimulatedProcess(other.simulator), "spare")
+                .start(new Transport.Listener() {
+                    @Override
+                    public void onMessage(ByteSlice message) {
+                        relay.send("spare", List.of(message));
+                    }
+
+                    @Override
+                    public void onLinkFailure(String address) {}
+                });
+        other.runFeed(1000);
+        runFeed(1000);
+
+        cluster.getProcess("worker").kill();
+        runFeed(20_000);
+
+        assertOutputIsCurrent("totals");
         assertOutputEqualsReference();
     }
 

@@ -1,0 +1,15 @@
+# N176: `verify` fails after another client has created a deleted result topic again
+
+- State: fixed
+- Test: `QueryFailureTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `recordsNoDeletionOfATopicThatNeverHadARow`, `QuerySuspensionTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`
+- Found by: reading the code
+
+**Symptom.** After `RESUME` or a replacement, `verify` expected the deleted rows in the new topic. The old and the new topic together had each result once.
+
+**Cause.** [N99](N99-verify-misses-deletion-after-failure.md) recorded a deletion only if the topic was missing. The warning of `audit` depends on that record too.
+
+**Fix.** The statement also records it if every partition ends at offset 0, although the query has committed rows since the last recorded deletion. No format changes.
+
+**Cost.** One listing of offsets in such a statement.
+
+**Not covered.** A new topic to which another client has written, or that was created while no worker ran and no query failed. Both break the assumptions in the guarantees, and `verify` reports the missing rows.
