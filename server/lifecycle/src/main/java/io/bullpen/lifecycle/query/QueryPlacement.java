@@ -188,12 +188,22 @@ final class QueryPlacement {
 
     /**
      * Checks the topic of {@code stream}. Without a dataflow, no reader has noticed a truncation, so this removes the marks and
-     * other history of the lost records, and makes the statement start again.
+     * other history of the lost records, and makes the statement start again. It fails if a truncation of this stream has failed a dataflow.
      */
     private CompletableFuture<StreamEntry> checkSource(StreamEntry stream) {
         CompletableFuture<StreamEntry> checked =
                 context.checkSourceTopic(stream).thenApply(_ -> stream);
         String table = stream.table().name();
+        if (context.catalog().listDataflows(table).stream().anyMatch(dataflow -> dataflow.error() != null)) {
+            SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
+            return checked.thenCompose(
+                            _ -> context.log().listOffsets(stream.table().topic()))
+                    .thenCompose(offsets -> loss.findTruncatedDataflow(context.catalog(), offsets))
+                    .thenApply(truncated -> {
+                        truncated.ifPresent(Dataflows::checkHealthy);
+                        return stream;
+                    });
+        }
         Predicate<Catalog> isUnread = catalog -> stream.equals(catalog.streams().get(table))
                 && catalog.listDataflows(table).isEmpty();
         if (stream.lastReadPositions().isEmpty() || context.control().isDryRun() || !isUnread.test(context.catalog())) {

@@ -138,7 +138,11 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         List<SourcePoint> points =
                 StartPoints.selectPoints(List.of(), retained, Long.MIN_VALUE).points();
         StreamEntry replacement = new StreamEntry(
-                        stream.table(), topicId, retained.size(), List.of(), mapOffsetsBelow(points))
+                        stream.table(),
+                        topicId,
+                        retained.size(),
+                        List.of(),
+                        mapOffsetsBelow(points, _ -> Long.MAX_VALUE))
                 .withTiming(stream.timing())
                 .withSchemaHistory(stream.schemaHistory().truncateAt(_ -> 0));
         return startWithReplacement(replacement, points, retained);
@@ -158,7 +162,8 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                                     index -> findReadPoint(index, retained.get(index), survivingEnd.applyAsLong(index)))
                             .toList();
                     // A restored broker reuses its epochs, so even records below survivingEnd may have been replaced.
-                    StreamEntry replacement = stream.truncateAt(survivingEnd, retained, mapOffsetsBelow(points))
+                    StreamEntry replacement = stream.truncateAt(
+                                    survivingEnd, retained, mapOffsetsBelow(points, survivingEnd))
                             .withoutMarksAbove(
                                     partition -> retained.get(partition).start());
                     return startWithReplacement(replacement, points, retained);
@@ -176,9 +181,12 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         return new SourcePoint(partition, offset, watermarkNanos);
     }
 
-    private static Map<Integer, List<OffsetRange>> mapOffsetsBelow(List<SourcePoint> points) {
+    private static Map<Integer, List<OffsetRange>> mapOffsetsBelow(
+            List<SourcePoint> points, IntToLongFunction maxOffset) {
         Map<Integer, List<OffsetRange>> rangesByPartition = new TreeMap<>();
-        points.forEach(point -> rangesByPartition.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
+        points.forEach(point -> rangesByPartition.put(
+                point.partition(),
+                List.of(new OffsetRange(0, Math.min(point.offset(), maxOffset.applyAsLong(point.partition()))))));
         return rangesByPartition;
     }
 

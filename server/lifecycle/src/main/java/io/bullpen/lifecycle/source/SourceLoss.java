@@ -1,10 +1,13 @@
 package io.bullpen.lifecycle.source;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.dataflow.source.RecordClassifier;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -52,6 +56,24 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                         ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(failure))
                 .whenComplete((_, _) -> reader.close());
+    }
+
+    /** Returns a failed dataflow that has read truncated records of this stream. Its marks, and the stream's, may name other records. */
+    public CompletableFuture<Optional<DataflowEntry>> findTruncatedDataflow(
+            Catalog catalog, List<OffsetRange> retained) {
+        String table = stream.table().name();
+        return Futures.collectAll(catalog.listDataflows(table).stream()
+                        .filter(dataflow -> dataflow.error() != null && retained.size() >= stream.partitionCount())
+                        .map(dataflow -> checkTruncated(
+                                        dataflow.getInput(table)
+                                                .selectValues(dataflow.proposeGeneration()
+                                                        .recovery()
+                                                        .readPositions()),
+                                        retained)
+                                .thenApply(truncated -> Optional.of(dataflow).filter(_ -> truncated)))
+                        .toList())
+                .thenApply(dataflows ->
+                        dataflows.stream().flatMap(Optional::stream).findFirst());
     }
 
     /** Returns for each partition the first offset that was truncated after it was read, or else the end of {@code retained}. */

@@ -116,8 +116,14 @@ final class RangeSeek {
 
     private List<ReplayMark> listMarks(ClusterStatus status) throws InterruptedException {
         String table = input.table().name();
+        var loss = new SourceLoss(input.topic().log(), Thread::startVirtualThread, stream);
+        List<OffsetRange> offsets = input.topic().offsets();
+        if (Topic.awaitResponse(loss.findTruncatedDataflow(input.catalog(), offsets))
+                .isPresent()) {
+            return stream.withoutMarksAbove(partition -> offsets.get(partition).start())
+                    .marks();
+        }
         if (input.catalog().listDataflows(table).isEmpty() && !stream.marks().isEmpty()) {
-            var loss = new SourceLoss(input.topic().log(), Thread::startVirtualThread, stream);
             return Topic.awaitResponse(loss.omitTruncatedHistory(input.topic().offsets()))
                     .marks();
         }

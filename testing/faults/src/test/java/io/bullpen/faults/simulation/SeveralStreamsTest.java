@@ -313,6 +313,31 @@ class SeveralStreamsTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "quotes"})
+    void refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin(String truncatedTable) {
+        runBothFeeds(10_000);
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(new LogPartition(truncatedTable, 0), 10);
+        for (int index = 0; index < 300; index++) {
+            appendEvent(0, "new", 0);
+        }
+        cluster.restartNode("worker");
+        runBothFeeds(15_000);
+        assertThat(getProgress("spreads").formatState()).isEqualTo("failed");
+        String statement =
+                "CREATE QUERY names WITH ('start' = '2027-01-08 00:00:12') AS SELECT name FROM events WHERE name = 'new'";
+
+        if (truncatedTable.equals("events")) {
+            assertThatThrownBy(() -> execute(statement)).hasMessageContaining("RESUME AFTER GAP");
+            execute("ALTER TABLE events RESUME AFTER GAP");
+        }
+        execute(statement);
+        runBothFeeds(10_000);
+
+        assertThat(readResults("names")).hasSize(300);
+    }
+
     /** Leaves a late event behind a backlog, which the join does not read while there are no quotes. */
     private void stallJoin() {
         runBothFeeds(3000);

@@ -275,6 +275,30 @@ class SourceGapTest extends ClusterFixture {
     }
 
     @Test
+    void reportsALateRecordAtATruncatedOffsetOnceAQueryReadsIt() {
+        long syncedOffset = log.listOffsets("events").get(1).end();
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(DAMAGED_PARTITION, syncedOffset);
+        appendEvent(1, 60_000);
+        cluster.restartNode("worker");
+        runFeed(15_000);
+        execute(RESUME);
+
+        execute("CREATE QUERY replay WITH ('start' = 'earliest') AS SELECT name FROM events");
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
+
+        assertThat(countRecords("bullpen.late.events")).as("late records").isEqualTo(2);
+        assertOutputEqualsReference();
+        AuditSnapshot snapshot =
+                simulator.awaitResult(AuditSnapshot.readSnapshot(client, Namespace.DEFAULT, getCatalog()));
+        assertThat(new SimulatedStore(log)
+                        .runAudit(simulator, snapshot, AuditPeriod.UNBOUNDED)
+                        .partitions())
+                .allMatch(audit -> audit.problems().isEmpty());
+    }
+
+    @Test
     void appliesNoArrivalBoundOfReplacedRecordsToTheRefill() {
         long backupOffset = log.listOffsets("events").get(1).end();
         runFeed(1000);
