@@ -32,6 +32,14 @@ final class Portal implements AutoCloseable {
         this.errorMapper = errorMapper;
     }
 
+    /** Returns a portal without columns, whose execution fails with {@code error}. */
+    static Portal ofFailure(QueryException error) {
+        Execution.Action action = () -> {
+            throw error;
+        };
+        return new Portal(action, new RowFormat(List.of(), FormatCodes.TEXT, false), UnaryOperator.identity());
+    }
+
     /** Makes an Execute fail unless a Describe precedes it, because the client may have cached other columns. */
     void requireDescription() {
         needsDescription = true;

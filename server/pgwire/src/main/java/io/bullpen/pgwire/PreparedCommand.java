@@ -45,6 +45,8 @@ final class PreparedCommand {
     /** True once the cursor of a {@code FETCH} has had other columns than at first. */
     private boolean cursorChanged;
 
+    private boolean hasFailedDescription;
+
     PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes, long tokenBytes) {
         this.tokenBytes = tokenBytes;
         this.session = session;
@@ -85,11 +87,17 @@ final class PreparedCommand {
             return columns;
         } catch (QueryException e) {
             if (samples.isEmpty() || mayReturnRows) {
+                hasFailedDescription = true;
                 throw template.relocateError(e, samples);
             }
             // A sample can be invalid where a value is not, as in a table option. Bind reports any real error.
             return List.of();
         }
+    }
+
+    /** Returns true if {@link #describeColumns} has ever thrown. */
+    boolean hasFailedDescription() {
+        return hasFailedDescription;
     }
 
     private List<String> listSamples() {

@@ -155,7 +155,15 @@ final class QueryProtocol implements AutoCloseable {
                                     List.of(PORTAL, name), byteCount + (long) Character.BYTES * name.length())));
         } catch (RuntimeException failure) {
             closePortal(name);
-            throw failure;
+            // pg8000 sends the Bind of a failed Describe with its next statement, which an error here would discard.
+            if (name.isEmpty()
+                    && statement.hasFailedDescription()
+                    && failure instanceof QueryException error
+                    && !FATAL_STATES.contains(error.getState())) {
+                portals.put(name, Portal.ofFailure(error));
+            } else {
+                throw failure;
+            }
         }
         channel.write(BackendMessage.BIND_COMPLETE);
     }

@@ -359,4 +359,20 @@ class PreparedStatementTest {
     void comparesAnEpochWithAFractionalBound(String bound, BigDecimal expectedCount) throws SQLException {
         keepsTheInferredType("SELECT COUNT(*) FROM t WHERE EXTRACT(EPOCH FROM ts) >= ?", bound, expectedCount);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ts - ? * INTERVAL '1 hour'", "ts + INTERVAL '1' DAY * ?", "n * (?)::numeric"})
+    void describesAFactorAsNumeric(String expression) throws SQLException {
+        infersTheCommonTypeOfTheOtherOperands(expression, "numeric");
+    }
+
+    @Test
+    void multipliesAnIntervalOnlyByAWholeNumber() throws SQLException {
+        String sql = "SELECT HOUR(ts - ? * INTERVAL '1 hour') FROM t";
+
+        keepsTheInferredType(sql, "2", BigDecimal.valueOf(8));
+        keepsTheInferredType(sql, "2.0", BigDecimal.valueOf(8));
+        assertThatThrownBy(() -> keepsTheInferredType(sql, "0.5", BigDecimal.ZERO))
+                .hasMessageContaining("count of intervals");
+    }
 }

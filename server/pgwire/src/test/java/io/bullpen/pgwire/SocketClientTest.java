@@ -163,4 +163,19 @@ class SocketClientTest {
             assertThat(readStates(socket)).containsExactly("0A000");
         }
     }
+
+    /** pg8000 queues Bind before it reads the answer to Describe, and after an error sends it with its next statement. */
+    @ParameterizedTest
+    @CsvSource({"SELECT 1, SELECT 1", "BEGIN, ROLLBACK"})
+    void runsAStatementThatFollowsTheBindOfAFailedDescription(String firstSql, String nextSql) throws Exception {
+        try (Socket socket = openSession()) {
+            String bind = "B" + "\0".repeat(8);
+            sendQuery(socket, firstSql);
+            sendMessages(socket, "P\0SELECT missing\0\0\0", "S", "DS\0", "S", bind, "H");
+            sendQuery(socket, nextSql);
+            sendMessages(socket, "DSabsent\0", "S", bind, "E\0\0\0\0\0", "S", "X");
+
+            assertThat(readStates(socket)).containsExactly("42703", "26000", "42703");
+        }
+    }
 }

@@ -172,9 +172,10 @@ final class SelectCommands {
         if (source.timeColumnIndex() >= 0) {
             return openPreview(catalog, query);
         }
-        CatalogLookup.findQuery(catalog, source.name())
-                .filter(_ -> !catalog.references().containsKey(source.name()))
-                .ifPresent(entry -> AggregateOrderCheck.requireOrderedGroups(query.plan(), entry.query()));
+        QueryEntry entry = CatalogLookup.findQuery(catalog, source.name()).orElse(null);
+        if (entry != null && !catalog.references().containsKey(source.name())) {
+            AggregateOrderCheck.requireOrderedGroups(query.plan(), CommittedRows.listDefinitions(log, catalog, entry));
+        }
         LocalSelect select = new LocalSelect(query, catalog);
         long joinedBytes = estimateJoinedBytes(catalog, query);
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;

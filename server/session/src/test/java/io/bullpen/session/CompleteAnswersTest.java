@@ -26,6 +26,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A preview or a time range returns every row that it asks for, or fails. */
@@ -478,5 +479,27 @@ class CompleteAnswersTest extends SessionFixture {
         for (String select : List.of("SELECT symbol FROM quotes LIMIT 49", range.formatted("025"))) {
             assertThatThrownBy(() -> queryRows(select)).hasMessageContaining("schema 2 is refused");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"symbol, true", "'symbol, ts', false", "ts, false"})
+    void returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey(String earlierKey, boolean isOrdered)
+            throws InterruptedException {
+        String select = """
+                SELECT MAX(symbol) AS symbol, window_start, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+                GROUP BY %s, window_start, window_end""";
+        String keyed = select.replace("MAX(symbol) AS ", "");
+        execute("CREATE QUERY bars AS " + (earlierKey.contains("symbol") ? keyed : select).formatted(earlierKey));
+        control.earliestCutsByDataflow.put(getDataflow("bars").id(), toNanos(5000));
+        execute("CREATE OR REPLACE QUERY bars AS " + keyed.formatted("symbol") + " HAVING COUNT(*) > 0");
+        String lastValues = "SELECT LAST_VALUE(n) FROM bars GROUP BY symbol";
+
+        if (isOrdered) {
+            assertThat(queryRows(lastValues)).isEmpty();
+        } else {
+            assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
+        }
+        failAndResumeAfterGap("bars");
+        assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
     }
 }

@@ -51,8 +51,9 @@ final class Arithmetic {
     static Expression applyInterval(ScalarFunction function, Expression operand, long nanos) {
         if (function == ScalarFunction.MULTIPLY) {
             long maximum = Long.MAX_VALUE / Math.max(1, Math.abs(nanos));
+            Expression count = ParameterInference.resolveNumericPlaceholder(operand);
             return Literals.ofInterval(
-                    nanos * Literals.requireInteger(operand, "the count of intervals", -maximum, maximum));
+                    nanos * Literals.requireInteger(count, "the count of intervals", -maximum, maximum));
         }
         if (function != ScalarFunction.ADD && function != ScalarFunction.SUBTRACT) {
             throw new QueryException(SqlState.DATATYPE_MISMATCH, "cannot divide by an INTERVAL; use TIMESTAMPDIFF");

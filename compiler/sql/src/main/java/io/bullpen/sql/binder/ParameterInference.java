@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class ParameterInference {
     private static final ScopedValue<ParameterInference> CURRENT = ScopedValue.newInstance();
 
+    private static final InferredParameter WHOLE_NUMERIC =
+            new InferredParameter(InferredParameter.NUMBER.type(), false, "1");
+
     private final Map<Literal, Integer> numbersByPlaceholder = new HashMap<>();
     private final Map<Integer, InferredParameter> parametersByNumber = new HashMap<>();
 
@@ -44,8 +47,8 @@ public final class ParameterInference {
     /** The parameters that are cast only after their first use. */
     private final Set<Integer> laterCastNumbers = new HashSet<>();
 
-    /** The parameters that are compared with extracted seconds. They are numbers, unless another use requires a type. */
-    private final Set<Integer> secondsBoundNumbers = new HashSet<>();
+    /** The parameters that {@link #resolveNumericPlaceholder} has seen. */
+    private final Set<Integer> numericNumbers = new HashSet<>();
 
     private ParameterInference() {}
 
@@ -63,8 +66,7 @@ public final class ParameterInference {
         if (!inference.laterCastNumbers.isEmpty()) {
             inference.widenLaterCasts(sql, parameterCount, binder);
         }
-        inference.secondsBoundNumbers.forEach(
-                number -> inference.parametersByNumber.putIfAbsent(number, InferredParameter.NUMBER));
+        inference.numericNumbers.forEach(number -> inference.parametersByNumber.putIfAbsent(number, WHOLE_NUMERIC));
         return IntStream.rangeClosed(1, parameterCount)
                 .mapToObj(number -> inference.parametersByNumber.getOrDefault(number, InferredParameter.TEXT))
                 .toList();
@@ -90,18 +92,23 @@ public final class ParameterInference {
     }
 
     /**
-     * Returns a sample if {@code value} stands for a parameter that is compared with an integer {@code operand} of extracted seconds.
-     * Those are numeric in PostgreSQL, so clients pass fractions, which a driver would truncate for an integer parameter.
+     * If {@code value} stands for a parameter, makes it numeric unless another use requires a type, and returns its sample. This is
+     * for an integer context that takes fractions in PostgreSQL, because a driver would truncate them for an integer parameter.
      */
-    static Expression resolveSecondsBound(Expression value, Expression operand) {
+    static Expression resolveNumericPlaceholder(Expression value) {
         Integer number = CURRENT.isBound() && value instanceof Literal literal
                 ? CURRENT.get().numbersByPlaceholder.get(literal)
                 : null;
-        if (number == null || CURRENT.get().textNumbers.contains(number) || !containsExtractedSeconds(operand)) {
+        if (number == null || CURRENT.get().textNumbers.contains(number)) {
             return value;
         }
-        CURRENT.get().secondsBoundNumbers.add(number);
-        return Literals.ofString(InferredParameter.NUMBER.sample());
+        CURRENT.get().numericNumbers.add(number);
+        return Literals.ofString(WHOLE_NUMERIC.sample());
+    }
+
+    /** Is {@link #resolveNumericPlaceholder} if {@code value} is compared with an integer {@code operand} of extracted seconds. */
+    static Expression resolveSecondsBound(Expression value, Expression operand) {
+        return CURRENT.isBound() && containsExtractedSeconds(operand) ? resolveNumericPlaceholder(value) : value;
     }
 
     private static boolean containsExtractedSeconds(Expression expression) {

@@ -2,6 +2,8 @@ package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
@@ -20,6 +22,7 @@ import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -147,6 +150,30 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         }
         CatalogLookup.listTables(catalog).forEach(table -> relations.put(table.name(), table));
         return relations.values();
+    }
+
+    /** Returns the definitions that write the results of {@code entry}, or none if a gap has removed a replaced one from the catalog. */
+    public static List<StandingQuery> listDefinitions(LogService log, Catalog catalog, QueryEntry entry)
+            throws InterruptedException {
+        // A single removed writer continues after its gap with the same definition.
+        Set<String> replacedTopicIds = new HashSet<>();
+        for (SourceGap gap : catalog.gaps()) {
+            Set<String> topicIds = new HashSet<>();
+            for (SourceGap.RemovedWriter writer : gap.removedWriters()) {
+                if (!topicIds.add(writer.topicId())) {
+                    replacedTopicIds.add(writer.topicId());
+                }
+            }
+        }
+        if (!replacedTopicIds.isEmpty()
+                && replacedTopicIds.contains(
+                        Topic.describeTopic(log, entry.topic()).id())) {
+            return List.of();
+        }
+        return QueryLineage.of(catalog, entry).versions().stream()
+                .filter(version -> version.hasOutput() || version.isCurrent())
+                .map(QueryEntry::query)
+                .toList();
     }
 
     /** Returns the position of a subscription after the rows that it has returned. */

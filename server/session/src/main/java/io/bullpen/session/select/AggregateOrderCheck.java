@@ -27,29 +27,33 @@ import java.util.stream.Stream;
 public final class AggregateOrderCheck {
     private AggregateOrderCheck() {}
 
-    /** Fails if {@code plan}, which reads the results of {@code query}, has such an aggregate. */
-    public static void requireOrderedGroups(LogicalPlan plan, StandingQuery query) {
+    /**
+     * Fails if {@code plan}, which reads the results of a query, has such an aggregate.
+     *
+     * @param writers the definitions that have written those results, or none if some are unknown
+     */
+    public static void requireOrderedGroups(LogicalPlan plan, List<StandingQuery> writers) {
         for (WindowAggregateNode groups : plan.listNodes(WindowAggregateNode.class)) {
             List<Expression> keys =
                     groups.keys().stream().map(NamedExpression::expression).toList();
             for (AggregateCall call : groups.calls()) {
-                if (call.dependsOnOrder() && !hasOneResultKey(groups.input(), keys, query)) {
+                if (call.dependsOnOrder() && !hasOneResultKey(groups.input(), keys, writers)) {
                     throw new QueryException(
                             SqlState.FEATURE_NOT_SUPPORTED,
-                            "the results of \"%s\" are ordered only within a result key, and an aggregate depends on their order; GROUP BY that key, or use ORDER BY with LIMIT or DISTINCT ON"
-                                    .formatted(query.name()));
+                            "the results of \"%s\" are ordered only within a result key, and an aggregate depends on their order; GROUP BY that key, if no replacement has changed it, or use ORDER BY with LIMIT or DISTINCT ON"
+                                    .formatted(plan.findStream().name()));
                 }
             }
         }
     }
 
-    /** Returns true if the rows of {@code node} that are equal in {@code keys} stem from one result key of {@code query}. */
-    private static boolean hasOneResultKey(LogicalNode node, List<Expression> keys, StandingQuery query) {
+    /** Returns true if the rows of {@code node} that are equal in {@code keys} stem from one result key of all {@code writers}. */
+    private static boolean hasOneResultKey(LogicalNode node, List<Expression> keys, List<StandingQuery> writers) {
         if (node instanceof ScanNode) {
             Set<String> names = keys.stream()
                     .flatMap(key -> key instanceof ColumnReference column ? Stream.of(column.name()) : Stream.empty())
                     .collect(Collectors.toSet());
-            return ResultKeys.determinesKey(query, names);
+            return ResultKeys.determinesKey(writers, names);
         }
         Stream<Expression> inputKeys = switch (node) {
             case ProjectNode project -> resolveKeys(project.columns(), keys);
@@ -61,7 +65,7 @@ public final class AggregateOrderCheck {
                                 .flatMap(AggregateOrderCheck::findConstantOperands));
             default -> keys.stream();
         };
-        return hasOneResultKey(node.getInputs().getFirst(), inputKeys.toList(), query);
+        return hasOneResultKey(node.getInputs().getFirst(), inputKeys.toList(), writers);
     }
 
     private static Stream<Expression> resolveKeys(List<NamedExpression> columns, List<Expression> keys) {

@@ -8,7 +8,11 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.planner.Planner;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -46,15 +50,36 @@ public final class ResultKeys {
                 output.keys().stream().map(Expression::type).toList());
     }
 
-    /** Returns true if the results of {@code query} that are equal in {@code columnNames} have one result key. */
-    public static boolean determinesKey(StandingQuery query, Set<String> columnNames) {
-        var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
-        List<Expression> columns = IntStream.range(0, output.columns().size())
-                .filter(index ->
-                        columnNames.contains(query.plan().columns().get(index).name()))
-                .mapToObj(output.columns()::get)
+    /** Returns true if the results of the {@code versions} of a query that are equal in {@code columnNames} have one result key. */
+    public static boolean determinesKey(List<StandingQuery> versions, Set<String> columnNames) {
+        List<Optional<List<Object>>> keys = versions.stream()
+                .map(version -> expressKey(version, columnNames))
+                .distinct()
                 .toList();
-        return output.keys().stream().allMatch(key -> key instanceof Literal || columns.contains(key));
+        return keys.size() == 1
+                && keys.getFirst().isPresent()
+                && versions.stream().map(ResultKeys::findRouting).distinct().count() == 1;
+    }
+
+    /** Returns each part of the key as a literal or the name of one of {@code columnNames}, unless a part is neither. */
+    private static Optional<List<Object>> expressKey(StandingQuery query, Set<String> columnNames) {
+        var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
+        Map<Expression, String> namesByExpression = new HashMap<>();
+        for (int index = 0; index < output.columns().size(); index++) {
+            String name = query.plan().columns().get(index).name();
+            if (columnNames.contains(name)) {
+                namesByExpression.putIfAbsent(output.columns().get(index), name);
+            }
+        }
+        List<Object> parts = new ArrayList<>();
+        for (Expression key : output.keys()) {
+            Object part = key instanceof Literal ? key : namesByExpression.get(key);
+            if (part == null) {
+                return Optional.empty();
+            }
+            parts.add(part);
+        }
+        return Optional.of(parts);
     }
 
     private static List<PhysicalNode> listNodes(StandingQuery query) {
