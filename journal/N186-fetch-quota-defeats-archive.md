@@ -12,3 +12,6 @@
 A dataflow that advances keeps its priority, because a second reader of the same records would halve its share of the quota.
 
 **Cost.** The archive of a stalled dataflow then takes more of the quota from other tables. A quota below the feed's rate still loses records if it lasts.
+
+**Script.** On real processes, with 60 s of retention, a quota of about 1.3 times the feed and two minutes without a worker, 25,146 of 27,263 rows were missing before the fix, and none of 27,798 after it.
+At twice the feed, nothing was lost before the fix either. Each case ran once.
