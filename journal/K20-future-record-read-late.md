@@ -22,7 +22,7 @@ Three further cases are fixed, and their tests failed before:
 These remain. The late records are in the side output, and `LogAppendTime` prevents every case.
 
 - A record that comes within the skew before the next search, at most 2 s later. Every polling interval leaves such a margin.
-- A leader that has never heard from a worker has one clock, and cannot tell a fast producer from its own slow clock ([K20a](K20a-slow-coordinator-bounds-first-query.md)).
+- A leader that has never heard from a worker or a standby ([N224](N224-standby-coordinator-admits-future-record.md)) has one clock, and cannot tell a fast producer from its own slow clock ([K20a](K20a-slow-coordinator-bounds-first-query.md)).
 - The search uses at most half of the limit of K9, which lasts 4.5 hours at one bound per search. It fetches successors only within the first quarter, and not under an exceeded quota.
 
 On real processes, two records during an outage of all workers and one behind a later-dated record were rejected, and no record was late.

@@ -43,6 +43,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                                     .ranges()));
             changes.add(catalog.getStream(input.table())
                     .withSideOutputs(committed)
+                    .withFinalMarks(listFinalMarks(stopped, input))
                     .withReadPositions(input.selectValues(recovery.readPositions())));
             new SideOutputOwnership(catalog, input.table())
                     .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
@@ -53,6 +54,23 @@ public record SideOutputOwnership(Catalog catalog, String table) {
         }
         changes.add(new CatalogChange.RemoveDataflow(stopped.id()));
         return changes;
+    }
+
+    /**
+     * Returns the start and the last checkpoint of {@code stopped}, between which a later query must not begin with an unknown
+     * watermark. The offsets of a failed dataflow may name other records.
+     */
+    private static List<ReplayMark> listFinalMarks(DataflowEntry stopped, DataflowInput input) {
+        Checkpoint checkpoint = stopped.proposeGeneration().recovery().checkpoint();
+        if (stopped.error() != null
+                || stopped.isSideOutputPass()
+                || checkpoint.replayPoints().equals(stopped.startPoints())) {
+            return List.of();
+        }
+        return List.of(
+                input.selectMark(new ReplayMark(stopped.id(), stopped.startNanos(), stopped.startPoints())),
+                input.selectMark(
+                        new ReplayMark(stopped.id(), checkpoint.position().timeNanos(), checkpoint.replayPoints())));
     }
 
     /** Returns the changes after which the selected owners in the group of {@code reader} share its offsets without it. */

@@ -204,6 +204,14 @@ public record StreamEntry(
         });
     }
 
+    /** Adds the marks of a removed dataflow, unless this stream already has the most that it keeps. */
+    StreamEntry withFinalMarks(List<ReplayMark> added) {
+        return marks.size() >= StreamHistory.MAX_MARK_COUNT
+                ? this
+                : copyWith(copy -> copy.marks =
+                        Stream.concat(marks.stream(), added.stream()).distinct().toList());
+    }
+
     /**
      * Returns this stream after a truncation, with the history that decides the outcomes of its surviving records.
      *

@@ -51,7 +51,7 @@ public interface ClusterControl {
     /** Returns what the workers last reported. */
     ClusterStatus getStatus();
 
-    /** Returns the time of the workers' median clock, unless no worker has answered recently. */
+    /** Returns the time of the workers' median clock, or that of the standby coordinators until a worker has answered. */
     default OptionalLong findWorkerClockNanos() {
         return OptionalLong.empty();
     }

@@ -266,7 +266,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                         startTerm();
                     } else {
                         if (recorded != null) {
-                            environment.sendToLeader(recorded, new NodeMessage.LeaseInquiry(identity.address()));
+                            environment.sendToLeader(
+                                    recorded, new NodeMessage.LeaseInquiry(identity.address(), scope.getEpochMillis()));
                         }
                         scope.schedule(
                                 lease.isRenewed()

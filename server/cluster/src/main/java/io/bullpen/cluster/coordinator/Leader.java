@@ -159,6 +159,7 @@ final class Leader {
         } else if (message instanceof NodeMessage.LinkProbe probe) {
             membership.onLinkProbe(probe);
         } else if (message instanceof NodeMessage.LeaseInquiry inquiry) {
+            clocks.onInquiry(inquiry);
             if (environment.log().isRequestQuotaExceeded()
                     && term.getElapsedMillis() - lastRenewalMillis < 2 * THROTTLED_RENEWAL_MILLIS) {
                 String token =

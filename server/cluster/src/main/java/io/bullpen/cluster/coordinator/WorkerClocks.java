@@ -13,6 +13,7 @@ final class WorkerClocks {
 
     private final Scope term;
     private final Map<String, Reading> readingsByWorker = new ConcurrentHashMap<>();
+    private final Map<String, Reading> readingsByStandby = new ConcurrentHashMap<>();
 
     private record Reading(long epochMillis, long elapsedMillis) {}
 
@@ -24,15 +25,24 @@ final class WorkerClocks {
         readingsByWorker.put(reply.worker().id(), new Reading(reply.epochMillis(), term.getElapsedMillis()));
     }
 
-    /** Returns the median of the clocks that were reported last, or the later of the two in the middle. */
+    void onInquiry(NodeMessage.LeaseInquiry inquiry) {
+        readingsByStandby.put(inquiry.replyAddress(), new Reading(inquiry.epochMillis(), term.getElapsedMillis()));
+    }
+
+    /** Uses the clocks of the standby coordinators until a worker has answered, because a term can begin while all workers are down. */
     OptionalLong findMedianNanos() {
+        return findMedianNanos(readingsByWorker.isEmpty() ? readingsByStandby : readingsByWorker);
+    }
+
+    /** Returns the median of the clocks that were reported last, or the later of the two in the middle. */
+    private OptionalLong findMedianNanos(Map<String, Reading> readings) {
         long nowMillis = term.getElapsedMillis();
-        long latestMillis = readingsByWorker.values().stream()
+        long latestMillis = readings.values().stream()
                 .mapToLong(Reading::elapsedMillis)
                 .max()
                 .orElse(nowMillis);
-        readingsByWorker.values().removeIf(reading -> latestMillis - reading.elapsedMillis() > MAX_AGE_MILLIS);
-        long[] timesMillis = readingsByWorker.values().stream()
+        readings.values().removeIf(reading -> latestMillis - reading.elapsedMillis() > MAX_AGE_MILLIS);
+        long[] timesMillis = readings.values().stream()
                 .mapToLong(reading -> reading.epochMillis() + nowMillis - reading.elapsedMillis())
                 .sorted()
                 .toArray();

@@ -88,8 +88,8 @@ public sealed interface NodeMessage {
     /** Opens a link, so that the transport reports the receiver's exit. It has no reply. */
     record Ping() implements NodeMessage {}
 
-    /** Asks the leader for a {@link LeaseExtension}, and opens a link like a {@link Ping}. */
-    record LeaseInquiry(String replyAddress) implements NodeMessage {}
+    /** Asks the leader for a {@link LeaseExtension}, reports the standby's clock, and opens a link like a {@link Ping}. */
+    record LeaseInquiry(String replyAddress, long epochMillis) implements NodeMessage {}
 
     /** Tells a standby coordinator that the leader can write, and omits renewals only to save a request quota. */
     record LeaseExtension(String leaderToken) implements NodeMessage {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -67,6 +68,25 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         expireDuringCreation(3000);
 
         assertThat(readResults("history")).isEqualTo(readResults("totals"));
+    }
+
+    @Test
+    void excludesARecordThatWasLateForADroppedQuery() {
+        startCluster("off");
+        runFeed(20_000);
+        long lateOffset = log.listOffsets("events").getFirst().end();
+        appendEvent(0, "late", 3000);
+        runFeed(5000);
+        execute("DROP QUERY totals");
+        simulator.runFor(10_000);
+        assertThat(getCatalog().dataflows()).isEmpty();
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), lateOffset));
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertThat(countRecords("bullpen.late.events")).isOne();
+        assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
     }
 
     @Test

@@ -389,6 +389,23 @@ class FastClockTest extends ClusterFixture {
         assertOnlyRejected(1);
     }
 
+    /** Without workers the coordinators take the lead in turn, so the leader has never heard from a worker. */
+    @Test
+    void makesNoRecordLateWhileTheWorkersAreDownBesideAStandbyCoordinator() {
+        startCluster("off");
+        cluster.startCoordinator("standby");
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        runFeed(14_000);
+        appendFastEvent(75_000);
+        runFeed(25_000);
+
+        cluster.restartNode("worker");
+        runFeed(25_000);
+
+        assertOnlyRejected(1);
+    }
+
     @Test
     void boundsAFutureRecordIfTheCheckpointOffsetIsOnlyInTheArchive() {
         startCluster("off");

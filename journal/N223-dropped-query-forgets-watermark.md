@@ -1,0 +1,15 @@
+# N223: After the last query is dropped and retention passes, a new query publishes late records
+
+- State: fixed
+- Test: `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`
+- Found by: the independent test of the core
+
+**Symptom.** Ten records were both in the late topic and in the results of a later `'earliest'` query, once the record that had made them late had expired.
+
+**Cause.** The catalog has one mark per 10 minutes, and the last checkpoint counted as a mark only while its dataflow existed. The new query began with the watermark of an earlier mark.
+
+**Fix.** A healthy dataflow that is removed leaves its start and its last checkpoint as marks. The new query skips the retained records up to that checkpoint with a notice, as it does beside a running one.
+
+**Cost.** Up to two marks for each removed dataflow, until retention passes them.
+
+**Not covered.** A stream that already has its limit of 1,100 marks, and an expired record that was still waiting for the watermark at the drop. Neither was reproduced.
