@@ -1,0 +1,66 @@
+package io.bullpen.security;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.bullpen.expectation.ExpectedFailure;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BrokerLoginTest {
+    @Test
+    @ExpectedFailure(bug = "N171", message = "trust in a broker that started before the renewal")
+    void trustsARunningBrokerAfterARenewalOfTheCertificate(@TempDir Path directory) throws Exception {
+        BrokerLogin login = new BrokerLogin(CredentialsGenerator.createDirectory(directory, List.of()));
+        X509Certificate[] brokerChain = {
+            parseCertificate(login.listBrokerProperties().get("ssl.keystore.certificate.chain"))
+        };
+        createTrustManager(login.listClientProperties()).checkServerTrusted(brokerChain, "UNKNOWN");
+
+        var signer = new JcaContentSignerBuilder("SHA256withECDSA")
+                .build(KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
+        byte[] renewed =
+                new JcaX509v3CertificateBuilder(brokerChain[0]).build(signer).getEncoded();
+        Files.writeString(
+                directory.resolve(Credentials.CERTIFICATE_FILE),
+                "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                        .formatted(Base64.getMimeEncoder().encodeToString(renewed)));
+
+        X509TrustManager trust =
+                createTrustManager(new BrokerLogin(Credentials.readDirectory(directory)).listClientProperties());
+        assertThatCode(() -> trust.checkServerTrusted(brokerChain, "UNKNOWN"))
+                .as("trust in a broker that started before the renewal")
+                .doesNotThrowAnyException();
+    }
+
+    /** Creates the trust manager as a Kafka client does. */
+    private static X509TrustManager createTrustManager(Map<String, String> properties) throws Exception {
+        KeyStore store = KeyStore.getInstance("PKCS12");
+        store.load(null, null);
+        store.setCertificateEntry("broker", parseCertificate(properties.get("ssl.truststore.certificates")));
+        TrustManagerFactory factory =
+                TrustManagerFactory.getInstance(properties.getOrDefault("ssl.trustmanager.algorithm", "PKIX"));
+        factory.init(store);
+        return (X509TrustManager) factory.getTrustManagers()[0];
+    }
+
+    private static X509Certificate parseCertificate(String pem) throws CertificateException {
+        return (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(pem.getBytes(StandardCharsets.UTF_8)));
+    }
+}
