@@ -30,7 +30,16 @@ The fault `low-fetch-quota` applies 46% for two minutes and requires a commit ev
 | 8100, `standard.sql` | 2,000 | 14 kB/s | 43.2 s | 46.2 s |
 
 That limit was dropped. A third run with it, of seed 8101 on a loaded machine, stalled for only 7.8 s; it exempted the archive from the limit, had `--ignore-latency`, and was stopped during its audit.
-**The cause of these stalls is not established.** The expected failure `QuotaTest.advancesEveryPartitionWithinTenSecondsUnderAFetchQuota`
-shows one way to stall: a broker fills a response from its first partition, while the others hold the watermark.
-Two suspects are unmeasured: readers of small batches may starve those of large ones, and the queries that the test creates meanwhile add dataflows that share the quota.
-The next step is the broker's request log (`-Dorg.slf4j.simpleLogger.log.kafka.request.logger=debug`), which has the offsets, size and delay of each fetch.
+
+A log of every fetch response shows the causes. It is from seed 8100 on a loaded machine, with heaps of 320 MB, `--ignore-latency` and a quota of 11.5 kB/s per broker:
+
+- A broker admits a budget of bytes per 11 s, and reports nothing before it is spent. The readers spent the first one within about 2 s, and then got almost no record from any broker for 8 to 10 s. That alone nearly reaches the test's limit.
+  Whenever the oldest second leaves the window, they spend it at once, so the bursts repeat.
+- The readers race for each burst: two or three per worker for `trades`, one for the second stream, and the catalog's. The leader's reads of the position topic took a fifth of one broker's bytes. A fetch waits for all its brokers, whose bursts have different phases.
+- A broker fills a small response from its first partition, while the others hold the watermark (expected failure `QuotaTest.advancesEveryPartitionWithinTenSecondsUnderAFetchQuota`).
+
+Single partitions got no record for up to 67 s. The archive fetched next to nothing during the quota.
+
+A second attempt divided the response limit among the partitions, raised it by an eighth per answer instead of doubling it, and paused for 250 ms before every fetch, all only for 30 s after a refusal.
+With 9.9 kB/s, partitions of the two shared dataflows still got no record for up to 26 s, so the run was stopped after 100 s of the quota, and the change was dropped. Neither run reached its audit.
+A fix would have to pace the readers of all nodes together, and even that cannot shorten the first stall.
