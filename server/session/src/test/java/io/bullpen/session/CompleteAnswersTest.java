@@ -502,4 +502,23 @@ class CompleteAnswersTest extends SessionFixture {
         failAndResumeAfterGap("bars");
         assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
     }
+
+    @Test
+    void refusesARangeAfterAFutureRecordWithoutAnArrivalBound() throws InterruptedException {
+        topics.useCreateTime("trades");
+        appendTrade(0, -9_000);
+        appendTrade(0, -7_000);
+        long futureMillis = Simulator.START_EPOCH_MILLIS + 75_000;
+        ByteSlice trade = ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(futureMillis));
+        topics.appendRecord(new LogPartition("trades", 0), futureMillis, null, trade, Map.of());
+        appendTrade(0, -5_000);
+        appendTrade(0, -1_000);
+        appendTrade(1, -1_000);
+        String range = "SELECT SECOND(ts) FROM trades WHERE ts < '2027-01-07 23:59:%d'";
+
+        assertThat(queryRows(range.formatted(52))).containsExactly("51");
+        assertThatThrownBy(() -> queryRows(range.formatted(58)))
+                .hasMessageContaining("not final")
+                .hasMessageContaining("offset 2 of partition 0");
+    }
 }

@@ -170,8 +170,13 @@ final class PreviewSource implements AutoCloseable {
             previousPartition = partition;
             if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
                 deferredOffsets.put(partition, record.getOffset());
-            } else if (watermarks[partition].applyRecord(kind, record, classifier) == RecordClassifier.Kind.ROW) {
+                continue;
+            }
+            RecordClassifier.Kind outcome = watermarks[partition].applyRecord(kind, record, classifier);
+            if (outcome == RecordClassifier.Kind.ROW) {
                 addRows(partition, record);
+            } else if (outcome == RecordClassifier.Kind.UNDECIDED) {
+                requireFinalBefore(partition, record.getOffset());
             }
         }
         deferredOffsets.forEach(reader::seekPartition);
@@ -235,6 +240,16 @@ final class PreviewSource implements AutoCloseable {
             }
         }
         return !reader.isFinished();
+    }
+
+    /** A reader may still accept the future record at {@code undecidedOffset}, which would make its successors late. */
+    private void requireFinalBefore(int partition, long undecidedOffset) {
+        if (times.hasEnd() && watermarks[partition].getNanos() <= times.lastNanos()) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the result is not final: the record of \"%s\" at offset %d of partition %d is dated in the future, and has no arrival bound yet; try again"
+                            .formatted(input.table().name(), undecidedOffset, partition));
+        }
     }
 
     private void endBlockedPartition(int partition) {
