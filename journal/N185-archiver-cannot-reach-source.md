@@ -9,7 +9,7 @@
 **Cause.** The lease is in the home cluster, so its renewals say nothing about a source.
 
 **Fix.** A holder that gets no description of a source for 5 s renews only every 9 s, so another worker takes the lease. Until it is fenced, it copies the other sources. The first test failed before.
-On real processes, a holder that could not resolve the source's host lost its lease after 15 s, and all 5,454 rows were equal.
+On real processes, a holder that could not resolve the source's host lost its lease after 15 s, and all 5,454 rows were equal. Before the fix it kept the lease, and 5,062 of 5,279 rows were missing.
 
 **Cost.** While no coordinator runs and no worker reaches a source, the lease keeps moving among the workers, and each new holder waits 3 s before it copies. The second test shows that another stream with 30 s of retention loses nothing then.
 
