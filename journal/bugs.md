@@ -230,12 +230,37 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N147 | A range without an end omits the matched rows of a `LEFT JOIN` | fixed | `OpenEndStatementsTest.returnsMatchedRowsWhoseIntervalIsOpen` | [N147-open-range-omits-matched-left-rows](N147-open-range-omits-matched-left-rows.md) |
 | N148 | A preview reports unmatched left rows while the right stream lags | fixed | `OpenEndStatementsTest.omitsUnmatchedRowsBeyondALaggingRightStream` | [N148-preview-join-ignores-lagging-stream](N148-preview-join-ignores-lagging-stream.md) |
 | N149 | A `CUMULATE` preview has filled windows that have not begun | fixed | `OpenEndStatementsTest.fillsNoOverlappingWindowsThatBeginAfterTheNewestRecord` | [N149-cumulate-preview-has-future-windows](N149-cumulate-preview-has-future-windows.md) |
-| N150 | A query omits rows if its source was truncated while the table had no query | partly fixed | `IdleTableTruncationTest.readsTheRecordsThatReplaceTruncatedOnes`, `readsTheRecordsOfARestoredAndRefilledSource`, `reportsALateRecordAtATruncatedOffset`; expected failure `reportsALateRecordAtAnOffsetThatARestoredBrokerUsesAgain` | [N150-idle-truncation-misleads-start](N150-idle-truncation-misleads-start.md) |
+| N150 | A query omits rows if its source was truncated while the table had no query | partly fixed | `IdleTableTruncationTest.readsTheRecordsThatReplaceTruncatedOnes`, `readsTheRecordsOfARestoredAndRefilledSource`, `reportsALateRecordAtATruncatedOffset`, `reportsALateRecordAtAnOffsetThatARestoredBrokerUsesAgain`, `SourceGapTest.appliesNoArrivalBoundOfReplacedRecordsToTheRefill`, `appliesNoColumnAdditionOfReplacedRecordsToTheRefill`, `keepsTheArrivalBoundOfARecordThatSurvivesARestore`; expected failures `appliesNoArrivalBoundToARefillThatBeginsWithinIt`, `IdleTableTruncationTest.reportsALateRecordWithAnOldTimeThatBeginsARefill` | [N150-idle-truncation-misleads-start](N150-idle-truncation-misleads-start.md) |
 | N160 | Fencing a stalled writer one topic at a time commits aborted rows | fixed | `QueryFailureTest.repairsAllTopicsOfAStalledWriterInOneFencing`, `TransactionSafetyTest.abortsATransactionThatHangsInTwoTopics` | [N160-stalled-topics-fenced-separately](N160-stalled-topics-fenced-separately.md) |
 | N161 | A split transaction is not reported if `retention.bytes` removed its records | fixed | `TransactionSafetyTest.reportsASplitTransactionWhoseResultsExceededRetentionBytes`, `reportsNoTopicWhoseRetainedRecordsAllPrecedeTheTransaction` | [N161-split-report-ignores-retention-bytes](N161-split-report-ignores-retention-bytes.md) |
 | N165 | An idle reader backdates a reference change for a failed one | fixed | `SourceGapTest.appliesAReferenceChangeToNoRowOfTheBacklogIfAnotherReaderIsIdle` | [N165-idle-reader-backdates-reference-change](N165-idle-reader-backdates-reference-change.md) |
 | N166 | After a restored source, a query with a past 'start' skips retained rows | fixed | `SourceGapTest.startsANewQueryAtNoMarkOfRecordsThatARestoredBrokerHasReplaced` | [N166-restored-source-keeps-history](N166-restored-source-keeps-history.md) |
-| N167 | After a worker and a broker fail together, the fencing may not end | open | none; it has not been reproduced | [N167-fencing-never-ends](N167-fencing-never-ends.md) |
+| N167 | After a worker and a broker fail together, the fencing may not end | fixed | `TransactionSafetyTest.completesTwoSlowConcurrentFencings`, `stopsACanceledFencing`, `fencesAnUncheckedWriterWithoutARoundTripPerPartition`, `completesASplitTransactionThatExceedsOneFetchResponse`, `AvailabilityTest.cancelsTheFencingOfAFormerLeader`, `recoversAlthoughEveryCoordinatorFencesSlowly` | [N167-fencing-never-ends](N167-fencing-never-ends.md) |
+| N170 | Fencing beside a topic that denies access erases an abort | fixed | `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator` | [N170-denied-topic-loses-abort](N170-denied-topic-loses-abort.md) |
+| N170a | A transaction that hangs in a denied topic is not ended when the access returns | open | expected failure `TransactionSafetyTest.reportsATransactionThatHangsInADeniedTopic` | [N170a-denied-topic-stays-blocked](N170a-denied-topic-stays-blocked.md) |
+| N171 | After a renewal of the certificate, a node of a secured local cluster cannot restart | open | expected failure `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate` | [N171-renewed-certificate-rejects-broker](N171-renewed-certificate-rejects-broker.md) |
+| N175 | A replacement moves a branch to another join delay by exchanging windows, or while it renames columns | fixed | `QuerySuccessionTest.refusesToExchangeTheWindowsOfBranchesWithDifferentDelays`, `DefinitionStatementsTest.refusesToMoveABranchWhoseLabelsRecurInAnotherColumn` | [N175-branches-differ-only-in-windows](N175-branches-differ-only-in-windows.md) |
+| N176 | `verify` fails after another client has created a deleted result topic again | fixed | `QueryFailureTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `recordsNoDeletionOfATopicThatNeverHadARow`, `QuerySuspensionTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain` | [N176-result-topic-created-again](N176-result-topic-created-again.md) |
+| N177 | After a truncation, 'latest' includes rows from before its statement | fixed | `SourceGapTest.startsAtLatestWithoutTheScanOfTruncatedRecords` | [N177-cached-tail-survives-gap](N177-cached-tail-survives-gap.md) |
+| N178 | A node accepts an older copy of its broker whose catalog has grown beyond the node's offset | fixed | `ForeignClusterTest.exitsWhenAnOlderCopyOfTheCatalogHasGrownBeyondItsOffset` | [N178-older-catalog-has-grown](N178-older-catalog-has-grown.md) |
+| N179 | A standby accepts the steps of another cluster, and its takeover loses rows | fixed | `StandbyTest.ignoresTheStepsOfAnotherCluster` | [N179-task-accepts-other-cluster](N179-task-accepts-other-cluster.md) |
+| N180 | A lagging partition, or a record within the lateness, contradicts a preview's join | fixed | `OpenEndStatementsTest.omitsRowsThatALaggingPartitionCanContradict`, `omitsRowsThatARecordWithinTheLatenessCanContradict`, `startsAPreviewBeforeTheWatermarkOfTheRightStream`, `ignoresIdlePartitionsUnlessAStandingQueryRecordsTheirAdvances` | [N180-preview-join-ignores-watermark](N180-preview-join-ignores-watermark.md) |
+| N181 | asyncpg truncates a fractional bound on `EXTRACT(EPOCH ...)` | fixed | `PreparedStatementTest.describesABoundOnExtractedSecondsAsNumeric` | [N181-epoch-bound-is-truncated](N181-epoch-bound-is-truncated.md) |
+| N182 | A preview or range fails at a registry error for a record that it does not need | fixed | `CompleteAnswersTest.failsAtARegistryErrorOnlyIfItNeedsTheRecord` | [N182-registry-error-of-later-record](N182-registry-error-of-later-record.md) |
+| N183 | A console subscription looks current while its query is stalled | fixed | `ConsoleBrowserTest.advancesPartitionsOfPausedProducers` | [N183-subscription-hides-stalled-query](N183-subscription-hides-stalled-query.md) |
+| N184 | `SELECT r.id AS z, id AS z ... ORDER BY z` is refused | fixed | `CompleteAnswersTest.sortsByAnAliasOfTwoSpellingsOfOneColumn` | [N184-sort-refuses-equal-aliases](N184-sort-refuses-equal-aliases.md) |
+| N185 | Waiting records expire while the archiving node cannot reach their source | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileTheLeaseHolderCannotReachTheSource`, `keepsTheRecordsOfAStreamWhileNoCoordinatorRunsAndNoWorkerReachesAnother`; expected failure `keepsTheRecordsThatExpireWhileOnlyTheLeaderCannotReachTheSource` | [N185-archiver-cannot-reach-source](N185-archiver-cannot-reach-source.md) |
+| N186 | Under a fetch quota, the archive pauses while the records of a stalled query expire | fixed | `RetentionTest.keepsTheRecordsThatExpireUnderAFetchQuotaWhileNoWorkerRuns` | [N186-fetch-quota-defeats-archive](N186-fetch-quota-defeats-archive.md) |
+| N190 | Unframed records that name low schema IDs cost registry requests despite a listing | open | expected failure `SchemaEvolutionTest.sendsFewerRequestsThanThereAreUnframedRecordsWithLowIds` | [N190-low-schema-ids-cost-requests](N190-low-schema-ids-cost-requests.md) |
+| N210 | A pg8000 connection hangs after an invalid `SELECT` with a parameter | fixed | `SocketClientTest.runsAStatementThatFollowsTheBindOfAFailedDescription` | [N210-pg8000-hangs-after-error](N210-pg8000-hangs-after-error.md) |
+| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
+| N212 | asyncpg truncates 0.5 in `$1 * INTERVAL '1 hour'` and in `($1)::numeric` | fixed | `PreparedStatementTest.describesAFactorAsNumeric` | [N212-factor-parameter-is-truncated](N212-factor-parameter-is-truncated.md) |
+| N213 | A time range is called final behind a future record that a reader may still accept | fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound` | [N213-range-ignores-undecided-record](N213-range-ignores-undecided-record.md) |
+| N220 | Resumed queries stay unmerged for over 150 s | not a bug | `DataflowMergeTest.mergesResumedQueriesAfterTheDeferralUnderLastingLatency` | [N220-resumed-queries-merge-late](N220-resumed-queries-merge-late.md) |
+| N221 | A new query omits retained rows while a truncation has failed another dataflow of its stream | fixed | `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin` | [N221-failed-join-keeps-stale-marks](N221-failed-join-keeps-stale-marks.md) |
+| N222 | After RESUME AFTER GAP, a late record at a truncated offset is in no side output | fixed | `SourceGapTest.reportsALateRecordAtATruncatedOffsetOnceAQueryReadsIt` | [N222-gap-omits-late-record-at-reused-offset](N222-gap-omits-late-record-at-reused-offset.md) |
+| N223 | After the last query is dropped and retention passes, a new query publishes late records | fixed | `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery` | [N223-dropped-query-forgets-watermark](N223-dropped-query-forgets-watermark.md) |
+| N224 | With a standby coordinator, a future record is admitted during an outage of all workers | fixed | `FastClockTest.makesNoRecordLateWhileTheWorkersAreDownBesideAStandbyCoordinator` | [N224-standby-coordinator-admits-future-record](N224-standby-coordinator-admits-future-record.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |
@@ -270,7 +295,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K3 | Late records after a first query's look-back scan are missing | fixed | `QueryStatementsTest.latestFindsTheWatermarkBeforeALookBackOfLateRecords` | [K3-inexact-start-watermark](K3-inexact-start-watermark.md) |
 | K4 | A failed query that is dropped or replaced can leave its partitions ending at different times | fixed | `QueryFailureTest.refusesADropUntilEveryPartitionIsComplete`, `completesEveryPartitionOfADroppedQueryThatFails`, `verifiesAQueryWhoseGapSpansReplacements` | [K4-failed-query-partial-output](K4-failed-query-partial-output.md) |
 | K5 | Three bundled brokers on one machine do not sync | fixed | `BrokerPropertiesTest.syncsEachWriteOfReplicatedBroker` | [K5-bundled-quorum-does-not-sync](K5-bundled-quorum-does-not-sync.md) |
-| K6 | The repair of a split transaction expires after a day, and a paused fencer can hide the split | partly fixed | `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired` | [K6-split-transaction](K6-split-transaction.md) |
+| K6 | The repair of a split transaction expires after a day, and a paused fencer can hide the split | partly fixed | `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `reportsExpiredResultsToEachFencer`, `reportsExpiredResultsAgainAfterARepairOfOtherTopics`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired` | [K6-split-transaction](K6-split-transaction.md) |
 | K7 | ADVANCE WATERMARK hides a truncation | fixed | `StorageFaultTest.failsWhenTheWatermarkOfATruncatedPartitionIsAdvanced` | [K7-advance-hides-truncation](K7-advance-hides-truncation.md) |
 | K8 | A query whose checkpoint fits neither memory nor disk loses its state | fixed | `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk`, `MemoryLimitTest.keepsTheSavedStateIfAResumptionHasNoRoomEither` | [K8-checkpoint-too-large-to-restore](K8-checkpoint-too-large-to-restore.md) |
 | K8a | A failed query loses its state if the last checkpoint is inside a timestamp | fixed | `SequencerTest.takesNoCheckpointInsideATimestamp` | [K8a-checkpoint-inside-timestamp](K8a-checkpoint-inside-timestamp.md) |
@@ -282,7 +307,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K13 | Time zone rules come from each node's JDK | fixed | `WindowExamplesTest.takesZoneRulesFromTheReleaseInsteadOfTheJdk` | [K13-zone-rules-of-the-jdk](K13-zone-rules-of-the-jdk.md) |
 | K14 | A lost record can lie after the declared gap | fixed | `GapEndTest.resumesAboveALostRecordThatWasAheadOfItsTimestamp` | [K14-gap-end-is-an-estimate](K14-gap-end-is-an-estimate.md) |
 | K14a | RESUME AFTER GAP counts rows from before a future start | fixed | `SourceGapTest.keepsAStartThatFollowsTheGap` | [K14a-gap-ignores-future-start](K14a-gap-ignores-future-start.md) |
-| K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | not a bug | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [K14b-gap-skips-create-time-backlog](K14b-gap-skips-create-time-backlog.md) |
+| K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | open | expected failure `GapEndTest.resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry` | [K14b-gap-skips-create-time-backlog](K14b-gap-skips-create-time-backlog.md) |
 | K14c | A dataflow's future start extends the gap of every resumed query | fixed | `GapEndTest.endsTheGapBeforeTheStartThatAnotherDataflowAwaits` | [K14c-future-start-extends-gap](K14c-future-start-extends-gap.md) |
 | K15 | 'latest' trusts the coordinator's clock | fixed | `QueryStartTest.startsAboveTheNewestEventWhenTheClockIsSetBack` | [K15-latest-trusts-the-clock](K15-latest-trusts-the-clock.md) |
 | K16 | Clients outside UTC read shifted timestamps | partly fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`, `ClientDriversTest.exchangesInstantsWithNodePostgresOutsideUtc`; expected failure `returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](K16-timestamps-without-zone.md) |
@@ -315,10 +340,10 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K37 | An administrator can make nodes read their files, and logins are not throttled | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `TableAccessTest`, `SecuredClientTest.delaysLoginsAfterRepeatedFailures`, `LoginThrottleTest`, `TransportFuzzTest.allocatesFrameAsItsBytesArrive` | [K37-administrator-reaches-hosts](K37-administrator-reaches-hosts.md) |
 | K37a | `verify`, `audit` and `reference` resolve any secret that a table names | fixed | `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess` | [K37a-checkers-ignore-table-access](K37a-checkers-ignore-table-access.md) |
 | K38 | Results take over 2 s in healthy operation | partly fixed | `LatencyEstimateTest.warmsUpFromItsFirstRecordsUntilItSettles`, `isUnsettledForTwoSecondsAfterACut`; expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K38-latency-between-faults](K38-latency-between-faults.md) |
-| K39 | With default options, 200 workers began with too few tasks | open | none; it needs 200 machines | [K39-too-few-tasks-on-200-workers](K39-too-few-tasks-on-200-workers.md) |
+| K39 | With default options, 200 workers began with too few tasks | partly fixed | `DemandEstimatorTest.startsWithMoreTasksOnWorkersWithOneThread`; the latency has none, since it needs 200 machines | [K39-too-few-tasks-on-200-workers](K39-too-few-tasks-on-200-workers.md) |
 | K40 | The default local cluster misses 2 s in some runs | open | expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K40-default-cluster-latency](K40-default-cluster-latency.md) |
 | K41 | One query's failure restarts its whole dataflow | open | expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](K41-failure-restarts-dataflow.md) |
-| K42 | Recovery has become slower | open | expected failure `TransactionSafetyTest.fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition` | [K42-slower-recovery](K42-slower-recovery.md) |
+| K42 | Recovery has become slower | partly fixed | `TransactionSafetyTest.fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition` | [K42-slower-recovery](K42-slower-recovery.md) |
 | K43 | Memory tests were given larger heaps and less input | fixed | `VerifierMemoryTest`; `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true` | [K43-weakened-memory-tests](K43-weakened-memory-tests.md) |
 | K44 | The simulation omits comparisons and faults that it once had | fixed | `ScenarioTest`, `DroppedQueryVerifierTest`, `ExpiryDuringCreationTest`, `SideOutputComparisonTest` | [K44-simulation-omits-checks](K44-simulation-omits-checks.md) |
 | K44a | A new query accepts a late record after the waiting records have expired | fixed | `ExpiryDuringCreationTest.excludesARecordThatIsLateBecauseOfAnExpiredOne` | [K44a-late-record-after-expiry](K44a-late-record-after-expiry.md) |
