@@ -521,4 +521,29 @@ class CompleteAnswersTest extends SessionFixture {
                 .hasMessageContaining("not final")
                 .hasMessageContaining("offset 2 of partition 0");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            SUM(CAST(ts < :last AS INT))                                       | false
+            SUM(is_early)                                                      | false
+            COUNT(CASE WHEN symbol = 'B' THEN 1 WHEN ts < :last THEN 1 END)    | false
+            COUNT(CASE WHEN symbol = 'B' THEN ts WHEN ts < :last THEN ts END)  | false
+            ARG_MAX(LENGTH(symbol), CASE WHEN ts < :last THEN ts END)          | false
+            COUNT(ts) FILTER (WHERE symbol = 'A')                              | true
+            ARG_MAX(LENGTH(symbol), ts)                                        | true
+            REGR_SLOPE(LENGTH(symbol), EXTRACT(EPOCH FROM ts))                 | true
+            """)
+    void previewsAConditionOnAnAggregateUnlessItSelectsTimes(String aggregate, boolean isAccepted)
+            throws InterruptedException {
+        String select = bindTimes("""
+                WITH flagged AS (SELECT *, IF(ts < :last, 1, 0) AS is_early FROM trades)
+                SELECT 1 FROM TUMBLE(TABLE flagged, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+                GROUP BY window_start, window_end HAVING %s > 0 LIMIT 10""".formatted(aggregate));
+
+        if (isAccepted) {
+            assertThat(queryRows(select)).isEmpty();
+        } else {
+            assertFails(select, SqlState.FEATURE_NOT_SUPPORTED, "no time range");
+        }
+    }
 }

@@ -184,4 +184,16 @@ class ReferenceStatementsTest extends SessionFixture {
                 .map(ReferenceEntry.Change::timeNanos)
                 .toList();
     }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '~',
+            value = {"2.7, 3", "-2.5, -3", "2.4, 2", "0.29E0 * 100, 29", "'2.7', 3", "NULL, NULL"})
+    void roundsANumberThatIsAssignedToAnIntegerColumn(String value, String expected) throws Exception {
+        execute("INSERT INTO symbols VALUES ('A', 'x', %s), ('B', 'x', 0), ('C', 'x', CAST(2.7 AS INT))"
+                .formatted(value));
+        execute("UPDATE symbols SET lot = %s WHERE symbol = 'B'".formatted(value));
+
+        assertThat(queryRows(SELECT_ALL, "lot")).containsExactly(expected, expected, "2");
+    }
 }

@@ -5,6 +5,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
@@ -106,6 +107,19 @@ public final class QueryTranslator {
     public static Expression translateExpression(SqlText expression, String table, List<Column> columns, SqlType type) {
         return new QueryBinder(expression)
                 .bindExpression(table, columns, value -> Coercions.requireType(value, type, "the expression"));
+    }
+
+    /** Is {@link #translateExpression} for a value of {@code INSERT} or {@code UPDATE}, which an integer {@code type} rounds. */
+    public static Expression translateAssignment(SqlText expression, String table, List<Column> columns, SqlType type) {
+        return new QueryBinder(expression).bindExpression(table, columns, value -> {
+            Expression adapted = Coercions.adaptLiteral(value, type);
+            boolean hasFraction =
+                    TypeRules.isNumeric(adapted.type()) && !adapted.type().isInteger();
+            return Coercions.requireType(
+                    type.isInteger() && hasFraction ? LibraryCalls.buildCall(ScalarFunction.ROUND, adapted) : adapted,
+                    type,
+                    "the expression");
+        });
     }
 
     /** Translates a condition that is evaluated once, over the {@code columns} of {@code table}. */

@@ -34,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the conditions that select rows by their event time, whether or not {@link TimeAnalysis} can bound them. */
@@ -196,15 +197,28 @@ public final class TimeConditions {
             columns.add(new NamedExpression(column.name(), PhysicalOperator.TIME));
         }
         for (AggregateCall call : calls) {
+            List<Expression> operands = new ArrayList<>();
+            // A count of times does not depend on their values, nor does ARG_MAX. Conditions within them decide any
+            // result.
             Expression argument = call.argument();
-            if (argument != null && argument.type().kind() == call.type().kind()) {
-                columns.add(new NamedExpression(call.name(), argument));
-            } else if (argument instanceof Call filtered && filtered.function() == ScalarFunction.CASE) {
-                // FILTER binds to a CASE, and its condition decides a result of any type.
-                columns.add(
-                        new NamedExpression(call.name(), filtered.arguments().getFirst()));
+            if (argument != null && (!isTimestamp(argument) || isTimestamp(call.toReference()))) {
+                operands.add(argument);
             }
+            call.listArguments().stream()
+                    .flatMap(TimeConditions::listConditions)
+                    .forEach(operands::add);
+            columns.add(new NamedExpression(call.name(), new Call(ScalarFunction.COALESCE, operands, call.type())));
         }
         return columns;
+    }
+
+    /** Returns the outermost {@code BOOLEAN} parts of {@code expression}, such as the condition of a {@code FILTER}. */
+    private static Stream<Expression> listConditions(Expression expression) {
+        if (expression.type().kind() == TypeKind.BOOLEAN) {
+            return Stream.of(expression);
+        }
+        return expression instanceof Call call
+                ? call.arguments().stream().flatMap(TimeConditions::listConditions)
+                : Stream.empty();
     }
 }

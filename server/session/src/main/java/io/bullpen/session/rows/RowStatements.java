@@ -36,7 +36,7 @@ public final class RowStatements {
                         values.getFirst().offset() + 1);
             }
             List<Expression> expressions = IntStream.range(0, columns.size())
-                    .mapToObj(index -> QueryTranslator.translateExpression(
+                    .mapToObj(index -> QueryTranslator.translateAssignment(
                             values.get(index),
                             statement.table(),
                             List.of(),
@@ -59,7 +59,7 @@ public final class RowStatements {
             newValues.add(
                     assigned == null
                             ? new ColumnReference(column.name(), column.type())
-                            : QueryTranslator.translateExpression(
+                            : QueryTranslator.translateAssignment(
                                     assigned, table.name(), table.columns(), column.type()));
         }
         ResultTable matches = findMatches(version, statement.filter());
