@@ -1,18 +1,20 @@
 # N171: After a renewal of the certificate, a node of a secured local cluster cannot restart
 
-- State: open
-- Test: expected failure `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate`
+- State: fixed
+- Test: `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate`, `refusesABrokerWithAnotherKey`
 - Found by: the independent test of the operator's tools
 
-**Symptom.** After `node.crt` is replaced by one with the same key, a coordinator of `cluster start --credentials` exits at its restart with `SSL handshake failed`.
-Only `cluster stop` and a new start repair that. No data is lost. It is a regression of [L11](L11-open-bundled-broker.md).
+**Symptom.** After `node.crt` was replaced by one with the same key, a coordinator of `cluster start --credentials` exited at its restart with `SSL handshake failed`.
+Only `cluster stop` and a new start repaired that. No data was lost. It was a regression of [L11](L11-open-bundled-broker.md).
 
-**Cause.** `BrokerLogin` makes Kafka's clients trust exactly the first certificate of `node.crt`, not its key, and the running brokers present the old one.
+**Cause.** `BrokerLogin` made Kafka's clients trust exactly the first certificate of `node.crt`, not its key, and the running brokers presented the old one.
 
-**No fix was built.**
+**Fix.** The brokers no longer present `node.crt`. `BrokerLogin` derives the key of a certificate authority from `node.key`, as it derives the password.
+Each broker issues itself a certificate of the nodes' key from it, and clients trust only that authority. As before, only a holder of `node.key` is trusted.
 
-| option | finding, by reading |
+**Cost.** Clients that cannot read `broker-login.properties` verify the brokers with `<data-dir>/broker-ca.crt`, not with `ca.crt`. No release had secured brokers.
+
+| rejected option | reason, by reading |
 | --- | --- |
-| The brokers present a self-signed certificate of the same key | Other clients could no longer verify them with `ca.crt` |
 | Also trust the previous certificate | Running nodes would still refuse a broker that restarts with the new one |
-| Give Kafka's clients and brokers the `PinnedKeyTrustManager` | The likely fix. It needs a security provider in every process, and other settings than the `broker-login.properties` that stock clients read |
+| Give Kafka's clients and brokers the `PinnedKeyTrustManager` | Stock clients cannot use it, so they would still fail after a renewal |

@@ -29,10 +29,5 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
-    <dependency>
-      <groupId>io.bullpen</groupId>
-      <artifactId>bullpen-expectation</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

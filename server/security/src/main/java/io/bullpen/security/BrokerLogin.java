@@ -1,23 +1,32 @@
 package io.bullpen.security;
 
 import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.bouncycastle.asn1.x500.X500Name;
 
 /**
- * The Kafka settings with which the brokers of a secured local cluster admit only its nodes and commands. The password is
- * derived from the nodes' key, so it needs no file of its own, and cannot be guessed.
+ * The Kafka settings with which the brokers of a secured local cluster admit only its nodes and commands. The password and
+ * the authority of the brokers' certificates are derived from the nodes' key, so they need no file of their own, cannot be
+ * guessed, and do not change with a renewal of {@code node.crt}.
  */
 public record BrokerLogin(Credentials credentials) {
+    private static final X500Name AUTHORITY_NAME = new X500Name("CN=Bullpen broker authority");
+
+    /** The value that RFC 5280 defines for a certificate that does not expire. */
+    private static final Instant NO_EXPIRATION = Instant.parse("9999-12-31T23:59:59Z");
+
     public Map<String, String> listClientProperties() throws IOException {
         return Map.of(
                 "security.protocol", "SASL_SSL",
                 "sasl.mechanism", "PLAIN",
                 "sasl.jaas.config", formatLogin(""),
                 "ssl.truststore.type", "PEM",
-                // Only the first certificate of the chain is trusted, so its names are irrelevant.
-                "ssl.truststore.certificates",
-                        credentials.readFile(Credentials.CERTIFICATE_FILE).split("(?<=END CERTIFICATE-----)", 2)[0],
+                // The authority certifies only the nodes' key, so host names are irrelevant.
+                "ssl.truststore.certificates", issueAuthorityCertificate(),
                 "ssl.endpoint.identification.algorithm", "");
     }
 
@@ -34,8 +43,21 @@ public record BrokerLogin(Credentials credentials) {
         properties.put("listener.name.controller.plain.sasl.jaas.config", login);
         properties.put("ssl.keystore.type", "PEM");
         properties.put("ssl.keystore.key", credentials.readFile(Credentials.KEY_FILE));
-        properties.put("ssl.keystore.certificate.chain", credentials.readFile(Credentials.CERTIFICATE_FILE));
+        properties.put(
+                "ssl.keystore.certificate.chain",
+                deriveAuthority().issueNodeCertificate(credentials.getPublicKey(), List.of()));
         return properties;
+    }
+
+    /** Returns a PEM certificate that verifies every broker with the nodes' key, whenever that broker started. */
+    public String issueAuthorityCertificate() throws IOException {
+        return deriveAuthority().issueRootCertificate();
+    }
+
+    private CertificateAuthority deriveAuthority() {
+        BigInteger secret = new BigInteger(credentials.signText("authority of the bundled broker"), 16);
+        return new CertificateAuthority(
+                AUTHORITY_NAME, CertificateAuthority.deriveKeyPair(secret), Instant.EPOCH, NO_EXPIRATION);
     }
 
     private String formatLogin(String otherOptions) {

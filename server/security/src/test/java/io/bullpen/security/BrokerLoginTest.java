@@ -1,8 +1,8 @@
 package io.bullpen.security;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.expectation.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,13 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BrokerLoginTest {
     @Test
-    @ExpectedFailure(bug = "N171", message = "trust in a broker that started before the renewal")
     void trustsARunningBrokerAfterARenewalOfTheCertificate(@TempDir Path directory) throws Exception {
         BrokerLogin login = new BrokerLogin(CredentialsGenerator.createDirectory(directory, List.of()));
         X509Certificate[] brokerChain = {
             parseCertificate(login.listBrokerProperties().get("ssl.keystore.certificate.chain"))
         };
-        createTrustManager(login.listClientProperties()).checkServerTrusted(brokerChain, "UNKNOWN");
+        X509TrustManager earlierTrust = createTrustManager(login.listClientProperties());
+        earlierTrust.checkServerTrusted(brokerChain, "UNKNOWN");
 
         var signer = new JcaContentSignerBuilder("SHA256withECDSA")
                 .build(KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
@@ -46,6 +46,27 @@ class BrokerLoginTest {
         assertThatCode(() -> trust.checkServerTrusted(brokerChain, "UNKNOWN"))
                 .as("trust in a broker that started before the renewal")
                 .doesNotThrowAnyException();
+        X509Certificate[] restartedChain = parseBrokerChain(Credentials.readDirectory(directory));
+        assertThatCode(() -> earlierTrust.checkServerTrusted(restartedChain, "UNKNOWN"))
+                .as("trust of a running client in a broker that started after the renewal")
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesABrokerWithAnotherKey(@TempDir Path directory) throws Exception {
+        Credentials own = CredentialsGenerator.createDirectory(directory.resolve("own"), List.of());
+        X509TrustManager trust = createTrustManager(new BrokerLogin(own).listClientProperties());
+        X509Certificate[] otherChain =
+                parseBrokerChain(CredentialsGenerator.createDirectory(directory.resolve("other"), List.of()));
+
+        assertThatThrownBy(() -> trust.checkServerTrusted(otherChain, "UNKNOWN"))
+                .isInstanceOf(CertificateException.class);
+    }
+
+    private static X509Certificate[] parseBrokerChain(Credentials credentials) throws Exception {
+        return new X509Certificate[] {
+            parseCertificate(new BrokerLogin(credentials).listBrokerProperties().get("ssl.keystore.certificate.chain"))
+        };
     }
 
     /** Creates the trust manager as a Kafka client does. */

@@ -2,6 +2,7 @@ package io.bullpen.cli.common;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,17 +28,22 @@ public final class PropertiesFile {
         return values;
     }
 
-    /** Replaces {@code file} atomically by one that only its owner can read. */
+    /** Writes {@code values} with {@link #writePrivateFile}. */
     public static void writePrivateProperties(Path file, Map<String, String> values) throws IOException {
+        Properties properties = new Properties();
+        properties.putAll(values);
+        Writer text = new StringWriter();
+        properties.store(text, null);
+        writePrivateFile(file, text.toString());
+    }
+
+    /** Replaces {@code file} atomically by one that only its owner can read. */
+    public static void writePrivateFile(Path file, String text) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(temporaryFile);
         Files.createFile(
                 temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Properties properties = new Properties();
-        properties.putAll(values);
-        try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
-            properties.store(writer, null);
-        }
+        Files.writeString(temporaryFile, text);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

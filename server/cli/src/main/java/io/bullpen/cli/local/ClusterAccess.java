@@ -70,6 +70,10 @@ public record ClusterAccess(
         return new BrokerLogin(Objects.requireNonNull(readCredentials())).listClientProperties();
     }
 
+    String issueBrokerAuthorityCertificate() throws IOException {
+        return new BrokerLogin(Objects.requireNonNull(readCredentials())).issueAuthorityCertificate();
+    }
+
     String formatSqlUrl(LocalNode coordinator) {
         Credentials credentials = readCredentials();
         return "postgresql://%s@%s:%d/bullpen%s"

@@ -65,6 +65,8 @@ public final class LocalCluster {
                 restoreTopology(stored, topology);
                 PropertiesFile.writePrivateProperties(
                         brokerLoginFile, topology.access().listBrokerLoginProperties());
+                PropertiesFile.writePrivateFile(
+                        directory.resolve("broker-ca.crt"), topology.access().issueBrokerAuthorityCertificate());
             }
             List<NodeProcess> removed = new ArrayList<>(listProcesses(previous, Role.values()));
             removed.removeAll(listProcesses(topology, Role.values()));
