@@ -13,3 +13,7 @@ The next one started 4 s later and took over. A standby cannot take over while i
 before it has its files, and a takeover needs the status of every task.
 
 **Cost.** The move to other threads, or the second copy, comes one attempt later.
+
+**Repeated failures.** On a loaded machine, two runs of the fault test had seven such failures, up to three in a row. Each was of a standby, which was removed.
+By the code, no number of them fails a query: standbys have their own backoff, this error counts against no worker, and it is matched by a generation
+number that is never reused. A move that no standby completes ends in a restart, which reads the last checkpoint after it has fenced the writers.
