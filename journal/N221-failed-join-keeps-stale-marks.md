@@ -1,15 +1,15 @@
 # N221: A new query omits retained rows while a truncation has failed another dataflow of its stream
 
 - State: fixed
-- Test: `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`
+- Test: `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation`
 - Found by: the independent test of the core
 
 **Symptom.** A truncation of `a` had failed a union of `a` and `b`. A new query of `a` alone, with a `'start'` time, had 200 of 300 rows and no error.
 
 **Cause.** It began at a mark of the truncated records. The probe of [N150](N150-idle-truncation-misleads-start.md) ran only on a table without dataflows, and a dataflow with a further stream prevented no new one.
 
-**Fix.** The statement probes the read positions of each failed dataflow in that stream. After a truncation it fails with `55000` and names `RESUME AFTER GAP`, and a time range ignores the marks.
+**Fix.** The statement probes the read positions in that stream of each dataflow that has failed or does not run. While the workers were down, a query had 210 of 300 rows. After a truncation it fails with `55000` and names `RESUME AFTER GAP`, and a time range ignores the marks.
 
-**Cost.** One probe for each failed dataflow in such a statement.
+**Cost.** One probe for each of those dataflows in such a statement.
 
-**Not covered.** A statement between the truncation and its detection, and one after the failed query was dropped while a dataflow that had read less remains. Neither was reproduced.
+**Not covered.** A statement in the moment before a running reader notices the truncation, and one after the failed query was dropped while a dataflow that had read less remains. Neither was reproduced.

@@ -1,7 +1,7 @@
 # N223: After the last query is dropped and retention passes, a new query publishes late records
 
-- State: fixed
-- Test: `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`
+- State: partly fixed
+- Test: `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`; expected failure `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop`
 - Found by: the independent test of the core
 
 **Symptom.** Ten records were both in the late topic and in the results of a later `'earliest'` query, once the record that had made them late had expired.
@@ -12,4 +12,5 @@
 
 **Cost.** Up to two marks for each removed dataflow, until retention passes them.
 
-**Not covered.** A stream that already has its limit of 1,100 marks, and an expired record that was still waiting for the watermark at the drop. Neither was reproduced.
+**Open.** A record that still waited for the watermark at the drop lies above the last checkpoint, and no position stores the watermark that it gave. A fix needs that watermark in the position topic,
+and was not attempted. A stream that already has its limit of 1,100 marks gets no final ones either.

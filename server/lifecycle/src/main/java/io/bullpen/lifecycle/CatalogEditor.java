@@ -27,12 +27,14 @@ import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.lifecycle.transaction.StatementQueue;
+import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.OnExisting;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -182,14 +184,11 @@ public final class CatalogEditor {
                 tails -> new QueryCreation(context, user, sampler, tails, groups).createQueries(statements));
         return enqueueStatement(names, user, notices, context -> {
             Statement.CreateQuery first = statements.getFirst();
-            if (first.onExisting() != OnExisting.REPLACE) {
-                return creation.apply(context);
+            if (first.onExisting() == OnExisting.REPLACE) {
+                user.checkOwner(context.catalog(), first.name());
             }
-            user.checkOwner(context.catalog(), first.name());
             // A registered schema stays the subject's latest, so a dry run first finds any reason for a refusal.
-            return CatalogLookup.findQuery(context.catalog(), first.name())
-                            .filter(existing -> existing.query().format().usesRegistry())
-                            .isPresent()
+            return statements.stream().anyMatch(statement -> mayRegisterSchema(context.catalog(), statement))
                     ? creation.apply(createDryRunContext(context))
                             .thenComposeAsync(_ -> creation.apply(context), executor)
                     : creation.apply(context);
@@ -341,6 +340,16 @@ public final class CatalogEditor {
                     queueEntry,
                     List.of()));
         });
+    }
+
+    /** A new query without a {@code 'format'} has that of its stream, which only its translation shows. */
+    private static boolean mayRegisterSchema(Catalog catalog, Statement.CreateQuery statement) {
+        return CatalogLookup.findQuery(catalog, statement.name())
+                .map(existing -> existing.query().format())
+                .or(() -> Optional.ofNullable(statement.options().format()))
+                .map(DataFormat::usesRegistry)
+                .orElseGet(() -> catalog.streams().values().stream()
+                        .anyMatch(stream -> stream.table().format().usesRegistry()));
     }
 
     private ChangeContext createDryRunContext(ChangeContext context) {

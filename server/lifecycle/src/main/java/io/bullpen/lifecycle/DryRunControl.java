@@ -7,6 +7,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.RecentOffsets;
 import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -49,6 +50,11 @@ final class DryRunControl implements ClusterControl {
     @Override
     public ClusterStatus getStatus() {
         return status;
+    }
+
+    @Override
+    public RecentOffsets getRecentOffsets() {
+        return cluster.getRecentOffsets();
     }
 
     @Override

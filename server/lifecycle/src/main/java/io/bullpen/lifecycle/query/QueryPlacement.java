@@ -16,6 +16,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.ArchivedPrefix;
 import io.bullpen.lifecycle.source.CompactedPrefix;
+import io.bullpen.lifecycle.source.ExpiredStartCheck;
 import io.bullpen.lifecycle.source.LatestStart;
 import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
@@ -188,20 +189,29 @@ final class QueryPlacement {
 
     /**
      * Checks the topic of {@code stream}. Without a dataflow, no reader has noticed a truncation, so this removes the marks and
-     * other history of the lost records, and makes the statement start again. It fails if a truncation of this stream has failed a dataflow.
+     * other history of the lost records, and makes the statement start again. It fails if a truncation of this stream affects a dataflow that does not run.
      */
     private CompletableFuture<StreamEntry> checkSource(StreamEntry stream) {
         CompletableFuture<StreamEntry> checked =
                 context.checkSourceTopic(stream).thenApply(_ -> stream);
         String table = stream.table().name();
-        if (context.catalog().listDataflows(table).stream().anyMatch(dataflow -> dataflow.error() != null)) {
-            SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
+        SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
+        List<DataflowEntry> stopped =
+                loss.listStoppedDataflows(context.catalog(), context.control().getStatus());
+        if (!stopped.isEmpty()) {
             return checked.thenCompose(
                             _ -> context.log().listOffsets(stream.table().topic()))
-                    .thenCompose(offsets -> loss.findTruncatedDataflow(context.catalog(), offsets))
+                    .thenCompose(offsets -> loss.findTruncatedDataflow(stopped, offsets))
                     .thenApply(truncated -> {
-                        truncated.ifPresent(Dataflows::checkHealthy);
-                        return stream;
+                        if (truncated.isEmpty()) {
+                            return stream;
+                        }
+                        Dataflows.checkHealthy(truncated.get());
+                        throw new QueryException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                ("truncation has removed records that the queries of table \"%s\" have read; once SHOW QUERIES lists"
+                                                + " them as failed, run ALTER TABLE \"%1$s\" RESUME AFTER GAP")
+                                        .formatted(table));
                     });
         }
         Predicate<Catalog> isUnread = catalog -> stream.equals(catalog.streams().get(table))
@@ -210,7 +220,7 @@ final class QueryPlacement {
             return checked;
         }
         return checked.thenCompose(_ -> context.log().listOffsets(stream.table().topic()))
-                .thenCompose(new SourceLoss(context.log(), context.executor(), stream)::omitTruncatedHistory)
+                .thenCompose(loss::omitTruncatedHistory)
                 .thenCompose(surviving -> surviving.equals(stream)
                         ? checked
                         : context.control()
@@ -263,6 +273,13 @@ final class QueryPlacement {
                         ArchivedPrefix prefix = createArchivedPrefix(stream);
                         return prefix.raiseWatermarks(
                                         start, offsets, context.control().getStatus())
+                                .thenCompose(raised -> new ExpiredStartCheck(
+                                                context.log(),
+                                                context.executor(),
+                                                stream,
+                                                context.control().getRecentOffsets())
+                                        .checkStart(startNanos, raised.points(), marks, offsets)
+                                        .thenApply(_ -> raised))
                                 .thenCompose(raised -> {
                                     pointCheck.accept(raised);
                                     return new CompactedPrefix(

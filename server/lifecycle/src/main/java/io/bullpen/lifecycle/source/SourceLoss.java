@@ -5,6 +5,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.Futures;
@@ -58,22 +59,28 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                 .whenComplete((_, _) -> reader.close());
     }
 
-    /** Returns a failed dataflow that has read truncated records of this stream. Its marks, and the stream's, may name other records. */
+    /** Returns the dataflows of this stream that have read positions, and no readers that would notice a truncation. */
+    public List<DataflowEntry> listStoppedDataflows(Catalog catalog, ClusterStatus status) {
+        return catalog.listDataflows(stream.table().name()).stream()
+                .filter(dataflow -> (dataflow.error() != null || !status.isRunning(dataflow))
+                        && !selectReadPositions(dataflow).isEmpty())
+                .toList();
+    }
+
+    /** Returns one of {@code dataflows} that has read truncated records of this stream. Its marks, and the stream's, may name other records. */
     public CompletableFuture<Optional<DataflowEntry>> findTruncatedDataflow(
-            Catalog catalog, List<OffsetRange> retained) {
-        String table = stream.table().name();
-        return Futures.collectAll(catalog.listDataflows(table).stream()
-                        .filter(dataflow -> dataflow.error() != null && retained.size() >= stream.partitionCount())
-                        .map(dataflow -> checkTruncated(
-                                        dataflow.getInput(table)
-                                                .selectValues(dataflow.proposeGeneration()
-                                                        .recovery()
-                                                        .readPositions()),
-                                        retained)
+            List<DataflowEntry> dataflows, List<OffsetRange> retained) {
+        return Futures.collectAll(dataflows.stream()
+                        .filter(_ -> retained.size() >= stream.partitionCount())
+                        .map(dataflow -> checkTruncated(selectReadPositions(dataflow), retained)
                                 .thenApply(truncated -> Optional.of(dataflow).filter(_ -> truncated)))
                         .toList())
-                .thenApply(dataflows ->
-                        dataflows.stream().flatMap(Optional::stream).findFirst());
+                .thenApply(found -> found.stream().flatMap(Optional::stream).findFirst());
+    }
+
+    private Map<Integer, ReadPosition> selectReadPositions(DataflowEntry dataflow) {
+        return dataflow.getInput(stream.table().name())
+                .selectValues(dataflow.proposeGeneration().recovery().readPositions());
     }
 
     /** Returns for each partition the first offset that was truncated after it was read, or else the end of {@code retained}. */

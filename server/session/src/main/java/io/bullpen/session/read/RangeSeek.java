@@ -118,7 +118,7 @@ final class RangeSeek {
         String table = input.table().name();
         var loss = new SourceLoss(input.topic().log(), Thread::startVirtualThread, stream);
         List<OffsetRange> offsets = input.topic().offsets();
-        if (Topic.awaitResponse(loss.findTruncatedDataflow(input.catalog(), offsets))
+        if (Topic.awaitResponse(loss.findTruncatedDataflow(loss.listStoppedDataflows(input.catalog(), status), offsets))
                 .isPresent()) {
             return stream.withoutMarksAbove(partition -> offsets.get(partition).start())
                     .marks();

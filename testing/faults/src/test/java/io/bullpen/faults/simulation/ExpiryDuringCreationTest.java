@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -87,6 +88,28 @@ class ExpiryDuringCreationTest extends ClusterFixture {
 
         assertThat(countRecords("bullpen.late.events")).isOne();
         assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
+    }
+
+    /** The record that makes the other one late is above the last checkpoint. */
+    @Test
+    @ExpectedFailure(bug = "N223", message = "results of the new query")
+    void excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop() {
+        startCluster("off");
+        runFeed(5000);
+        simulator.runFor(10_000);
+        appendEvent(0, 0);
+        long lateOffset = log.listOffsets("events").getFirst().end();
+        appendEvent(0, "late", 3000);
+        simulator.runFor(5000);
+        execute("DROP QUERY totals");
+        simulator.runFor(10_000);
+        assertThat(countRecords("bullpen.late.events")).isOne();
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), lateOffset));
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertThat(readResults("history")).as("results of the new query").noneMatch(row -> row.contains("late"));
     }
 
     @Test

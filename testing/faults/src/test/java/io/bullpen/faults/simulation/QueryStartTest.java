@@ -1,6 +1,7 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
@@ -105,6 +106,23 @@ class QueryStartTest extends CatchUpFixture {
         assertThat(simulator.getElapsedMillis() - startMillis)
                 .as("the duration of 10 concurrent statements")
                 .isLessThan(3000);
+    }
+
+    @Test
+    void refusesAStartTimeWhoseRecordsHaveExpired() {
+        startClusterWithoutQuery("off");
+        runFeed(20_000);
+        expireEvents(105);
+        String statement = """
+                CREATE QUERY counts WITH ('start' = '2027-01-08 00:00:%d') AS SELECT COUNT(*) AS n
+                FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY window_start, window_end""";
+
+        assertThatThrownBy(() -> execute(statement.formatted(10)))
+                .hasMessageContainingAll("retention", "2027-01-08 00:00:13");
+        execute(statement.formatted(13));
+        runFeed(5000);
+
+        assertThat(readResults("counts")).containsOnly("{\"n\":20}");
     }
 
     @Test

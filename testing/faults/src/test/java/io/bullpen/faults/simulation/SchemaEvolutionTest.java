@@ -262,6 +262,18 @@ class SchemaEvolutionTest extends ClusterFixture {
     }
 
     @Test
+    void registersNoSchemaForARefusedCreation() {
+        log.deleteTopic("events");
+        simulator.runFor(10_000);
+        int previousId = registry.registerSchema("other-value", "\"long\"");
+
+        assertThatThrownBy(() -> execute("CREATE QUERY refused AS SELECT name AS refused FROM events"))
+                .hasMessageContaining("events");
+
+        assertThat(registry.registerSchema("other-value", "\"int\"")).isEqualTo(previousId + 1);
+    }
+
+    @Test
     void keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog() {
         int nextId = registry.registerSchema("other", "\"long\"") + 1;
         int recordCount = 0;

@@ -274,6 +274,32 @@ class SourceGapTest extends ClusterFixture {
         assertThat(readResults("later")).isNotEmpty().noneMatch(result -> result.contains("backlog"));
     }
 
+    /** No worker runs between the truncation and the statement. */
+    @Test
+    void omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation() {
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        simulator.runFor(10_000);
+        log.truncateRecords(DAMAGED_PARTITION, 10);
+        IntStream.range(0, 300).forEach(_ -> appendEvent(DAMAGED_PARTITION.index(), "new", 0));
+        log.ensureTopic("quotes", 1);
+        execute("""
+                CREATE TABLE quotes (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('connector' = 'kafka', 'topic' = 'quotes', 'format' = 'json', 'idle-timeout' = '1 s')""");
+        CompletableFuture<?> creation = cluster.executeStatement("""
+                CREATE QUERY replay WITH ('start' = '2027-01-08 00:00:18')
+                AS SELECT name FROM events WHERE name = 'new' UNION ALL SELECT name FROM quotes""");
+        runFeed(2000);
+        cluster.restartNode("worker");
+        runFeed(30_000);
+
+        assertThat(creation).isDone();
+        if (!creation.isCompletedExceptionally()
+                && !getProgress("replay").formatState().equals("failed")) {
+            assertThat(readResults("replay").size()).as("rows of the new query").isEqualTo(300);
+        }
+    }
+
     @Test
     void reportsALateRecordAtATruncatedOffsetOnceAQueryReadsIt() {
         long syncedOffset = log.listOffsets("events").get(1).end();

@@ -1,0 +1,75 @@
+package io.bullpen.lifecycle.source;
+
+import io.bullpen.catalog.CutTimes;
+import io.bullpen.catalog.ReplayMark;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.RecentOffsets;
+import io.bullpen.cluster.source.TopicScanner;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.source.RecordClassifier;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.sql.ValueText;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Refuses the start time of a new query if records that it cannot read may have rows from that time on. No accepted row exceeds a
+ * later one of its partition by more than the lateness, so the first readable row bounds them.
+ */
+public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry stream, RecentOffsets recentOffsets) {
+    private static final int SCANNED_OFFSET_COUNT = 100;
+
+    /** The query would read the {@code retained} offsets from {@code points}, which were selected from {@code marks}. */
+    public CompletableFuture<Void> checkStart(
+            long startNanos, List<SourcePoint> points, List<ReplayMark> marks, List<OffsetRange> retained) {
+        List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(retained.size(), new OffsetRange(0, 0)));
+        for (SourcePoint point : points) {
+            int partition = point.partition();
+            if (StartPoints.findLastPointBefore(marks, partition, startNanos).offset() < point.offset()
+                    && !hasArrivedBefore(point, startNanos)) {
+                long endOffset = Math.clamp(
+                        retained.get(partition).end(), point.offset(), point.offset() + SCANNED_OFFSET_COUNT);
+                ranges.set(partition, new OffsetRange(point.offset(), endOffset));
+            }
+        }
+        if (startNanos == Long.MIN_VALUE || ranges.stream().allMatch(range -> range.start() == range.end())) {
+            return CompletableFuture.allOf();
+        }
+        Map<Integer, Long> completeNanosByPartition = new HashMap<>();
+        TopicScanner.Visitor visitor = (partition, _, kind, classifier) -> {
+            if (kind == RecordClassifier.Kind.ROW) {
+                long timeNanos = Math.min(classifier.getTimeNanos(), classifier.getTimeCapNanos());
+                completeNanosByPartition.putIfAbsent(
+                        partition, timeNanos + stream.table().latenessNanos() + 1);
+            }
+        };
+        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenAccept(_ -> {
+            long completeNanos = completeNanosByPartition.values().stream().reduce(Long.MIN_VALUE, Math::max);
+            if (completeNanos > startNanos) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "retention may have removed rows of table \"%s\" from %s on; set 'start' to '%s' or later, or to 'earliest' for all retained rows"
+                                .formatted(
+                                        stream.table().name(),
+                                        ValueText.formatTimestamp(startNanos),
+                                        ValueText.formatTimestamp(CutTimes.roundUpToSecond(completeNanos))));
+            }
+        });
+    }
+
+    /** Returns true if the records below {@code point} arrived too early for a reader to accept a time from {@code startNanos} on. */
+    private boolean hasArrivedBefore(SourcePoint point, long startNanos) {
+        Long skewNanos = stream.table().maxFutureSkewNanos();
+        return skewNanos != null
+                && startNanos > skewNanos
+                && recentOffsets.findArrivalNanos(stream, point.partition(), point.offset()) < startNanos - skewNanos;
+    }
+}
