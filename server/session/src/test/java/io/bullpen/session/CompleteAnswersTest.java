@@ -12,6 +12,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.TypeKind;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
@@ -545,5 +546,23 @@ class CompleteAnswersTest extends SessionFixture {
         } else {
             assertFails(select, SqlState.FEATURE_NOT_SUPPORTED, "no time range");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            SELECT n / $1 FROM fills WHERE ts > NOW() - $1 * INTERVAL '1 hour'         | DECIMAL
+            SELECT x / $1 FROM fills WHERE ts > NOW() - $1 * INTERVAL '1 hour'         | DECIMAL
+            SELECT ts - $1 * INTERVAL '1 hour' FROM fills WHERE x > $1                 | DECIMAL
+            SELECT LEFT('abc', $1) FROM fills WHERE ts > NOW() - $1 * INTERVAL '1 day' | BIGINT
+            SELECT i FROM fills WHERE EXTRACT(EPOCH FROM ts) > $1 AND i < $1           | BIGINT
+            SELECT ($1)::numeric + i, LEFT('abc', $1) FROM fills                       | INT
+            """)
+    void infersATypeAndAWholeSampleThatSuitEveryUse(String sql, TypeKind expectedKind) throws InterruptedException {
+        execute("CREATE TABLE fills (i INT PRIMARY KEY, n DECIMAL(9, 2), x DOUBLE, ts TIMESTAMP(3))");
+        var parameter =
+                new StatementParameters(control.catalog).inferParameters(sql).getFirst();
+
+        assertThat(parameter.type().kind()).isEqualTo(expectedKind);
+        assertThat(parameter.sample()).isEqualTo("1");
     }
 }

@@ -51,7 +51,7 @@ final class Arithmetic {
     static Expression applyInterval(ScalarFunction function, Expression operand, long nanos) {
         if (function == ScalarFunction.MULTIPLY) {
             long maximum = Long.MAX_VALUE / Math.max(1, Math.abs(nanos));
-            Expression count = ParameterInference.resolveNumericPlaceholder(operand);
+            Expression count = ParameterInference.resolveNumericPlaceholder(operand, SqlType.BIGINT);
             return Literals.ofInterval(
                     nanos * Literals.requireInteger(count, "the count of intervals", -maximum, maximum));
         }

@@ -32,7 +32,7 @@ final class Coercions {
     static Expression castToExactDecimal(Expression value) {
         Expression number = value.type().kind() == TypeKind.BOOLEAN
                 ? convertValue(value, SqlType.INT)
-                : adaptLiteral(ParameterInference.resolvePlaceholder(value, InferredParameter.NUMBER), SqlType.INT);
+                : adaptLiteral(ParameterInference.resolveNumericPlaceholder(value, SqlType.INT), SqlType.INT);
         if (!number.type().isInteger() && number.type().kind() != TypeKind.DECIMAL) {
             throw new QueryException(
                     SqlState.DATATYPE_MISMATCH,

@@ -50,6 +50,9 @@ public final class ParameterInference {
     /** The parameters that {@link #resolveNumericPlaceholder} has seen. */
     private final Set<Integer> numericNumbers = new HashSet<>();
 
+    /** The parameters of which another use requires a type without fractions. */
+    private final Set<Integer> nonFractionalNumbers = new HashSet<>();
+
     private ParameterInference() {}
 
     /** Returns an element for each of {@code $1} to {@code $n}. {@code binder} must bind a script without running it. */
@@ -66,7 +69,8 @@ public final class ParameterInference {
         if (!inference.laterCastNumbers.isEmpty()) {
             inference.widenLaterCasts(sql, parameterCount, binder);
         }
-        inference.numericNumbers.forEach(number -> inference.parametersByNumber.putIfAbsent(number, WHOLE_NUMERIC));
+        inference.numericNumbers.removeAll(inference.nonFractionalNumbers);
+        inference.numericNumbers.forEach(number -> inference.parametersByNumber.put(number, WHOLE_NUMERIC));
         return IntStream.rangeClosed(1, parameterCount)
                 .mapToObj(number -> inference.parametersByNumber.getOrDefault(number, InferredParameter.TEXT))
                 .toList();
@@ -81,6 +85,9 @@ public final class ParameterInference {
         if (number == null) {
             return value;
         }
+        if (!TypeRules.isNumeric(requirement.type()) || requirement.type().isInteger()) {
+            CURRENT.get().nonFractionalNumbers.add(number);
+        }
         CURRENT.get()
                 .parametersByNumber
                 .putIfAbsent(
@@ -92,10 +99,10 @@ public final class ParameterInference {
     }
 
     /**
-     * If {@code value} stands for a parameter, makes it numeric unless another use requires a type, and returns its sample. This is
-     * for an integer context that takes fractions in PostgreSQL, because a driver would truncate them for an integer parameter.
+     * If {@code value} stands for a parameter, makes it numeric unless another use allows no fraction, and returns its sample. This is
+     * for a context of {@code integerType} that takes fractions in PostgreSQL, because a driver would truncate them for an integer parameter.
      */
-    static Expression resolveNumericPlaceholder(Expression value) {
+    static Expression resolveNumericPlaceholder(Expression value, SqlType integerType) {
         Integer number = CURRENT.isBound() && value instanceof Literal literal
                 ? CURRENT.get().numbersByPlaceholder.get(literal)
                 : null;
@@ -103,12 +110,15 @@ public final class ParameterInference {
             return value;
         }
         CURRENT.get().numericNumbers.add(number);
+        CURRENT.get().parametersByNumber.putIfAbsent(number, InferredParameter.of(integerType));
         return Literals.ofString(WHOLE_NUMERIC.sample());
     }
 
     /** Is {@link #resolveNumericPlaceholder} if {@code value} is compared with an integer {@code operand} of extracted seconds. */
     static Expression resolveSecondsBound(Expression value, Expression operand) {
-        return CURRENT.isBound() && containsExtractedSeconds(operand) ? resolveNumericPlaceholder(value) : value;
+        return CURRENT.isBound() && containsExtractedSeconds(operand)
+                ? resolveNumericPlaceholder(value, operand.type())
+                : value;
     }
 
     private static boolean containsExtractedSeconds(Expression expression) {
