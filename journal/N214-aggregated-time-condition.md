@@ -6,6 +6,6 @@
 
 `HAVING SUM(CAST(ts < ... AS INT)) > 0` read only recent records. Since N124, `TimeConditions` followed an argument only if the result had its type, and otherwise only the first condition of a `CASE`.
 
-It now follows the whole first argument, and every condition within either argument. A timestamp that is only counted is exempt, and so is a second argument, as in `ARG_MAX(x, ts)`.
+It now follows the whole first argument, and every condition within either argument. A timestamp that is only counted is exempt, and so are the values of `ARG_MAX(x, ts)` or `CORR`, and the difference of two `EPOCH`s.
 
 Cost: a preview with a condition on `AVG(HOUR(ts))` or the like needs a time bound too.

@@ -14,6 +14,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.simulation.Simulator;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -531,6 +533,9 @@ class CompleteAnswersTest extends SessionFixture {
             COUNT(CASE WHEN symbol = 'B' THEN ts WHEN ts < :last THEN ts END)  | false
             ARG_MAX(LENGTH(symbol), CASE WHEN ts < :last THEN ts END)          | false
             COUNT(ts) FILTER (WHERE symbol = 'A')                              | true
+            AVG(EXTRACT(EPOCH FROM ts))                                        | false
+            AVG(EXTRACT(EPOCH FROM ts) - EXTRACT(EPOCH FROM ts))               | true
+            CORR(EXTRACT(EPOCH FROM ts), LENGTH(symbol))                       | true
             ARG_MAX(LENGTH(symbol), ts)                                        | true
             REGR_SLOPE(LENGTH(symbol), EXTRACT(EPOCH FROM ts))                 | true
             """)
@@ -564,5 +569,41 @@ class CompleteAnswersTest extends SessionFixture {
 
         assertThat(parameter.type().kind()).isEqualTo(expectedKind);
         assertThat(parameter.sample()).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3000, true", "65, 65, false", "100, 55, false"})
+    void returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt(
+            int eventSeconds, int logSeconds, boolean isAccepted) throws InterruptedException {
+        String range = appendTradesAroundAFutureRecord(eventSeconds, logSeconds);
+
+        if (isAccepted) {
+            assertThat(queryRows(range)).containsExactly("55");
+        } else {
+            assertThatThrownBy(() -> queryRows(range)).hasMessageContaining("no arrival bound");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N213", message = "rows after the outage")
+    void keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue() throws InterruptedException {
+        String range = appendTradesAroundAFutureRecord(3000, 3000);
+        List<String> expectedRows = queryRows(range);
+        simulator.runFor(3_000_000);
+
+        assertThat(queryRows(range)).as("rows after the outage").isEqualTo(expectedRows);
+    }
+
+    /** Returns a statement that selects the trade after the future record. The leader's search for such records is active. */
+    private String appendTradesAroundAFutureRecord(int eventSeconds, int logSeconds) {
+        control.workerClockNanos = OptionalLong.of(toNanos(0));
+        topics.useCreateTime("trades");
+        long nowMillis = Simulator.START_EPOCH_MILLIS;
+        ByteSlice trade = ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(nowMillis + eventSeconds * 1000L));
+        topics.appendRecord(new LogPartition("trades", 0), nowMillis + logSeconds * 1000L, null, trade, Map.of());
+        appendTrade(0, -5_000);
+        appendTrade(0, -1_000);
+        appendTrade(1, -1_000);
+        return "SELECT SECOND(ts) FROM trades WHERE ts < '2027-01-07 23:59:58'";
     }
 }

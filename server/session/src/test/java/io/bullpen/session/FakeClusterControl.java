@@ -11,6 +11,7 @@ import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ final class FakeClusterControl implements ClusterControl {
     volatile Catalog unreadCatalog = Catalog.EMPTY;
 
     volatile ClusterStatus status = new ClusterStatus(List.of());
+    volatile OptionalLong workerClockNanos = OptionalLong.empty();
     final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
@@ -92,5 +94,10 @@ final class FakeClusterControl implements ClusterControl {
         Catalog updated = catalog.apply(changes);
         catalog = updated;
         return updated;
+    }
+
+    @Override
+    public OptionalLong findWorkerClockNanos() {
+        return workerClockNanos;
     }
 }

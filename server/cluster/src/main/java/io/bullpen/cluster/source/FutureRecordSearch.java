@@ -24,9 +24,9 @@ import java.util.stream.Stream;
  * Finds the records of one stream whose log timestamps are more than {@code 'max-future-skew'} in the future. The timestamp index
  * returns only the first of a partition. Where that one needs no bound any more, the unread records after it are fetched.
  */
-final class FutureRecordSearch {
+public final class FutureRecordSearch {
     /** A record that the index does not return is reported this long before it comes within the skew, so that bounds are few. */
-    private static final int LOOKAHEAD_MILLIS = 10_000;
+    public static final int LOOKAHEAD_MILLIS = 10_000;
 
     private static final int FETCH_BYTES = 4 << 20;
 

@@ -3,6 +3,7 @@ package io.bullpen.session.read;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.source.FutureRecordSearch;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -22,8 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -46,6 +49,7 @@ final class PreviewSource implements AutoCloseable {
     private final boolean requiresAllRecords;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
+    private long futureLimitNanos = Long.MAX_VALUE;
     private int emptyFetchCount;
     private boolean hasAwaitedRegistry;
     /** After a failed lookup, a schema is requested only for a record that holds back the watermark. */
@@ -82,6 +86,13 @@ final class PreviewSource implements AutoCloseable {
             reader.requireAllRecords();
         }
         skipFinalPartitions();
+    }
+
+    /** Declares that the leader will bound the records that are dated too far in the future to need a bound yet. */
+    void expectArrivalBounds() {
+        long skewNanos = Objects.requireNonNullElse(input.table().maxFutureSkewNanos(), Long.MAX_VALUE);
+        futureLimitNanos = addSaturated(
+                input.nowNanos() + TimeUnit.MILLISECONDS.toNanos(FutureRecordSearch.LOOKAHEAD_MILLIS), skewNanos);
     }
 
     PendingRows getRows() {
@@ -175,7 +186,7 @@ final class PreviewSource implements AutoCloseable {
             RecordClassifier.Kind outcome = watermarks[partition].applyRecord(kind, record, classifier);
             if (outcome == RecordClassifier.Kind.ROW) {
                 addRows(partition, record);
-            } else if (outcome == RecordClassifier.Kind.UNDECIDED) {
+            } else if (outcome == RecordClassifier.Kind.UNDECIDED && !exceedsFutureLimit(record)) {
                 requireFinalBefore(partition, record.getOffset());
             }
         }
@@ -240,6 +251,12 @@ final class PreviewSource implements AutoCloseable {
             }
         }
         return !reader.isFinished();
+    }
+
+    /** The leader finds a future record by its log timestamp, and the bound rejects it by its event time. */
+    private boolean exceedsFutureLimit(RecordCursor record) {
+        return Math.min(classifier.getTimeNanos(), TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis()))
+                > futureLimitNanos;
     }
 
     /** A reader may still accept the future record at {@code undecidedOffset}, which would make its successors late. */

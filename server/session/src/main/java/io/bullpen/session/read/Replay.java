@@ -241,7 +241,12 @@ public final class Replay {
                         point.offset(),
                         input.topic().offsets().get(point.partition()).end()))
                 .toList();
-        return new PreviewSource(input, ranges, points, times, /* requiresAllRecords= */ true);
+        var source = new PreviewSource(input, ranges, points, times, /* requiresAllRecords= */ true);
+        // The leader searches for future records only while it knows another node's clock.
+        if (control.findWorkerClockNanos().isPresent()) {
+            source.expectArrivalBounds();
+        }
+        return source;
     }
 
     private NavigableSet<Long> getLateRecords(String stream) {

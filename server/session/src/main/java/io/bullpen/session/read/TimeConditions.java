@@ -129,9 +129,21 @@ public final class TimeConditions {
         if (call.function() == ScalarFunction.IS_NULL) {
             return call.arguments().getFirst() instanceof ColumnReference;
         }
-        List<Expression> times =
-                call.arguments().stream().filter(TimeConditions::isTimestamp).toList();
+        List<Expression> times = call.arguments().stream()
+                .map(operand -> call.function() == ScalarFunction.SUBTRACT ? unwrapEpoch(operand) : operand)
+                .filter(TimeConditions::isTimestamp)
+                .toList();
         return !isTimestamp(call) && times.size() == 2 && times.stream().allMatch(time -> isRowTime(time, timeColumns));
+    }
+
+    /** Returns the timestamp of {@code EXTRACT(EPOCH ...)}, or else {@code expression}. */
+    private static Expression unwrapEpoch(Expression expression) {
+        return expression instanceof Call call
+                        && call.function() == ScalarFunction.EXTRACT
+                        && call.arguments().getFirst() instanceof Literal unit
+                        && "EPOCH".equals(unit.text())
+                ? call.arguments().getLast()
+                : expression;
     }
 
     /** A column of a reference table is as fixed in time as a constant. */
@@ -198,10 +210,13 @@ public final class TimeConditions {
         }
         for (AggregateCall call : calls) {
             List<Expression> operands = new ArrayList<>();
-            // A count of times does not depend on their values, nor does ARG_MAX. Conditions within them decide any
+            // A count of times does not depend on their values, nor does ARG_MAX or CORR. Conditions within them decide
+            // any
             // result.
             Expression argument = call.argument();
-            if (argument != null && (!isTimestamp(argument) || isTimestamp(call.toReference()))) {
+            if (argument != null
+                    && (argument.type().kind() == call.type().kind()
+                            || (!isTimestamp(argument) && call.listInputs().size() == 1))) {
                 operands.add(argument);
             }
             call.listArguments().stream()
