@@ -9,8 +9,9 @@ Three exchanges of labels that [N96](N96-union-positional-branches.md) refuses w
 
 **Cause.** `BranchSignature` omitted the windows, which can be all that distinguishes two branches. Renamed columns were compared only as a sequence of values.
 
-**Fix.** The signature includes the windows. After a renaming, values are also compared by column index.
+**Fix.** Branches with different delays are also compared by their windows. Renamed columns are also compared in their order.
 
-**Cost.** Changing the window sizes of two branches with different delays takes two statements. So can renaming a column while the labels move to another index.
+**Cost.** Changing the window sizes of two branches with different delays takes two statements.
+The first form of this fix refused more (`changesTheWindowsOfTwoBranchesBesideAnUnchangedDelayedOne`, `replacesASharedColumnOfBranchesAtAnotherIndex`).
 
 If one branch of a pair is unchanged, no row leaves or enters it. The other one then has a new definition from the switch on, as in any replacement.

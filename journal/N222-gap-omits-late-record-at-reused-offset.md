@@ -5,4 +5,6 @@
 - Found by: the independent test of the core
 
 The gap recorded the side outputs of all offsets below the old read position as committed, although other records had some of them. A query with an earlier start read such a late record and dropped it.
-They now count as committed only below the truncation, as on a table without queries ([N150](N150-idle-truncation-misleads-start.md)).
+The successors now begin to read at the last retained mark before the truncation, and report such records themselves. That costs a replay of up to 10 minutes of records.
+
+**Failed attempt.** Only releasing those side outputs left the successors at the old position with too low a watermark, so they took late records above it for accepted ones (`reportsEveryLateRecordOfARefill`).

@@ -10,6 +10,9 @@
 
 **Fix.** A healthy dataflow that is removed leaves its start and its last checkpoint as marks. The new query skips the retained records up to that checkpoint with a notice, as it does beside a running one.
 
+Such a mark could lie between two of a running dataflow, and hide that it had read across the first retained offset. `StartPoints` now considers all earlier marks
+(`excludesARecordThatWasLateForTheSuccessorOfADroppedQuery`).
+
 **Cost.** Up to two marks for each removed dataflow, until retention passes them.
 
 **Open.** A record that still waited for the watermark at the drop lies above the last checkpoint, and no position stores the watermark that it gave. A fix needs that watermark in the position topic,

@@ -11,6 +11,8 @@
 **Fix.** In each partition whose mark is no longer retained, `ExpiredStartCheck` reads the first row. No removed row exceeds it by more than the lateness. If that
 reaches the start time, the statement fails with `55000` and names the first time that it accepts.
 
+The start of an `'earliest'` query does not count as a mark here, because it can follow removed rows.
+
 **Cost.** One fetch in such a statement. A start time before the first retained row of a partition is refused even if the partition was only idle; `'earliest'` reads the same rows.
 
 **Limits.** Kafka keeps no time of removed records. A partition without a retained row, or whose first one is late, therefore gives no bound and is accepted.

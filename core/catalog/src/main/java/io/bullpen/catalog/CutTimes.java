@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -188,12 +189,13 @@ public final class CutTimes {
 
     /** Returns true if results can move to a branch with another join delay. */
     public static boolean mayExchangeDelays(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        return mayExchangeBranches(oldPlan, newPlan, ResultTiming::listDelayNanos);
+        return mayExchangeBranches(
+                oldPlan, newPlan, ResultTiming::listDelayNanos, BranchSignature::withWindowsAsContents);
     }
 
     /** Returns true if results can move to a branch with other sessions. */
     public static boolean mayExchangeSessions(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        return mayExchangeBranches(oldPlan, newPlan, SessionSignature::describeBranches);
+        return mayExchangeBranches(oldPlan, newPlan, SessionSignature::describeBranches, UnaryOperator.identity());
     }
 
     /**
@@ -201,9 +203,16 @@ public final class CutTimes {
      * indexes then do not show which old branch each of them continues.
      */
     private static boolean mayExchangeBranches(
-            LogicalPlan oldPlan, LogicalPlan newPlan, Function<LogicalNode, List<?>> timingProperty) {
-        List<BranchSignature> oldBranches = BranchSignature.listBranches(oldPlan, timingProperty);
-        List<BranchSignature> newBranches = BranchSignature.listBranches(newPlan, timingProperty);
+            LogicalPlan oldPlan,
+            LogicalPlan newPlan,
+            Function<LogicalNode, List<?>> timingProperty,
+            UnaryOperator<BranchSignature> extension) {
+        List<BranchSignature> oldBranches = BranchSignature.listBranches(oldPlan, timingProperty).stream()
+                .map(extension)
+                .toList();
+        List<BranchSignature> newBranches = BranchSignature.listBranches(newPlan, timingProperty).stream()
+                .map(extension)
+                .toList();
         if (oldBranches.size() != newBranches.size()) {
             return !haveMatchingBranches(oldPlan, newPlan, SessionSignature::describeBranchResults);
         }
@@ -238,10 +247,10 @@ public final class CutTimes {
                         newOther.retainCommonColumns(oldOther))
                 || (newBranch.renamesColumnOf(oldBranch)
                         && changesDifferences(
-                                oldBranch.withColumnIndexes(),
-                                oldOther.withColumnIndexes(),
-                                newBranch.withColumnIndexes(),
-                                newOther.withColumnIndexes()));
+                                oldBranch.numberRenamedColumns(newBranch),
+                                oldOther.numberRenamedColumns(newOther),
+                                newBranch.numberRenamedColumns(oldBranch),
+                                newOther.numberRenamedColumns(oldOther)));
     }
 
     private static boolean changesDifferences(
@@ -278,7 +287,7 @@ public final class CutTimes {
     }
 
     private static boolean mayExchangeWindows(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        return mayExchangeBranches(oldPlan, newPlan, ResultTiming::listBranches);
+        return mayExchangeBranches(oldPlan, newPlan, ResultTiming::listBranches, UnaryOperator.identity());
     }
 
     private static long findWindowBoundary(QueryEntry old, LogicalPlan newPlan, long earliestNanos) {

@@ -300,6 +300,14 @@ class DefinitionStatementsTest extends SessionFixture {
         execute(statement.formatted(oldFirst.replace("AS x", "AS renamed"), oldSecond));
     }
 
+    @Test
+    void replacesASharedColumnOfBranchesAtAnotherIndex() throws InterruptedException {
+        String statement = "CREATE OR REPLACE QUERY q AS " + formatMarkouts("x5 y20");
+        execute(statement.replace("a.symbol, b.ts", "b.ts, a.symbol"));
+
+        execute(statement.replace("a.symbol, b.ts", "b.ts").replace("SELECT ", "SELECT 1 AS added, "));
+    }
+
     /** Each of {@code branches} is a letter and a join delay in seconds. */
     private static String formatMarkouts(String branches) {
         return branches.replace(" ", " UNION ALL ").replaceAll("([a-z])(\\d+)", """

@@ -13,10 +13,11 @@ import java.util.stream.Stream;
  * Describes the union branches that share a timing: a join delay, windows or sessions. It serves only for comparison.
  *
  * @param timing differs between two branches of a plan if their results can have different times
- * @param contents the rows and then the values of the branches, described without their timing, and last their windows
+ * @param contents the rows and then the values of the branches, described without their timing
  * @param columnNames the names of the first values in {@code contents}; the other values are predicates
  */
-public record BranchSignature(List<Object> timing, List<Object> contents, List<String> columnNames) {
+public record BranchSignature(
+        List<Object> timing, List<Object> contents, List<String> columnNames, List<Window> windows) {
     private static final Window PLACEHOLDER_WINDOW = new Window(Window.Kind.TUMBLE, 1, 1, 0);
 
     /** {@code timingProperty} lists the timing of each branch of a node. A union is divided only if those differ. */
@@ -39,7 +40,7 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         List<Object> retained = new ArrayList<>(contents.subList(0, 1));
         commonNames.forEach(name -> retained.add(List.of(name, contents.get(1 + columnNames.indexOf(name)))));
         retained.addAll(contents.subList(1 + columnNames.size(), contents.size()));
-        return new BranchSignature(timing, retained, commonNames);
+        return new BranchSignature(timing, retained, commonNames, windows);
     }
 
     /** Returns true if this signature and {@code other} each have a column name that the other lacks. */
@@ -47,13 +48,22 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         return !columnNames.containsAll(other.columnNames) && !other.columnNames.containsAll(columnNames);
     }
 
-    /** Returns this signature with each column's value paired with its index. */
-    public BranchSignature withColumnIndexes() {
-        List<Object> indexed = new ArrayList<>(contents);
-        for (int index = 1; index <= columnNames.size(); index++) {
-            indexed.set(index, List.of(index, contents.get(index)));
+    /** Is {@link #retainCommonColumns}, followed by each other column, paired with its index among those. */
+    public BranchSignature numberRenamedColumns(BranchSignature other) {
+        BranchSignature common = retainCommonColumns(other);
+        List<Object> numbered = new ArrayList<>(common.contents);
+        for (int index = 0; index < columnNames.size(); index++) {
+            if (!other.columnNames.contains(columnNames.get(index))) {
+                numbered.add(List.of(numbered.size() - common.contents.size(), contents.get(1 + index)));
+            }
         }
-        return new BranchSignature(timing, indexed, columnNames);
+        return new BranchSignature(timing, numbered, common.columnNames, windows);
+    }
+
+    /** Returns this signature with its windows as contents, because branches with different join delays can differ in nothing else. */
+    public BranchSignature withWindowsAsContents() {
+        return new BranchSignature(
+                timing, Stream.concat(contents.stream(), windows.stream()).toList(), columnNames, windows);
     }
 
     /** Returns the elements of {@link #contents} that differ from those of {@code other} at the same index. */
@@ -88,7 +98,13 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         List<?> ownTiming = timingProperty.apply(node).stream().distinct().toList();
         List<Object> timing = List.of(outerTiming, ownTiming);
         if (ownTiming.size() == 1 || !SessionSignature.containsUnion(node)) {
-            return List.of(new BranchSignature(timing, describeContents(node, values), columnNames));
+            return List.of(new BranchSignature(
+                    timing,
+                    describeContents(node, values),
+                    columnNames,
+                    new LogicalPlan(new ProjectNode(node, List.of()), List.of())
+                            .getTimeRequirements()
+                            .windows()));
         }
         Function<LogicalNode, List<BranchSignature>> inputBranches = switch (node) {
             case UnionNode _ -> input -> listBranches(input, timingProperty, outerTiming, values, columnNames);
@@ -117,10 +133,6 @@ public record BranchSignature(List<Object> timing, List<Object> contents, List<S
         List<Object> contents = new ArrayList<>();
         contents.add(SessionSignature.describeRows(untimed));
         values.forEach(value -> contents.add(SessionSignature.describeValue(unfiltered, value)));
-        // Branches with different join delays can differ in nothing else than their windows.
-        contents.add(new LogicalPlan(new ProjectNode(node, List.of()), List.of())
-                .getTimeRequirements()
-                .windows());
         return contents;
     }
 

@@ -14,6 +14,7 @@ import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.transaction.ChangeContext;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -138,11 +139,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         List<SourcePoint> points =
                 StartPoints.selectPoints(List.of(), retained, Long.MIN_VALUE).points();
         StreamEntry replacement = new StreamEntry(
-                        stream.table(),
-                        topicId,
-                        retained.size(),
-                        List.of(),
-                        mapOffsetsBelow(points, _ -> Long.MAX_VALUE))
+                        stream.table(), topicId, retained.size(), List.of(), mapOffsetsBelow(points))
                 .withTiming(stream.timing())
                 .withSchemaHistory(stream.schemaHistory().truncateAt(_ -> 0));
         return startWithReplacement(replacement, points, retained);
@@ -162,17 +159,32 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                                     index -> findReadPoint(index, retained.get(index), survivingEnd.applyAsLong(index)))
                             .toList();
                     // A restored broker reuses its epochs, so even records below survivingEnd may have been replaced.
-                    StreamEntry replacement = stream.truncateAt(
-                                    survivingEnd, retained, mapOffsetsBelow(points, survivingEnd))
+                    StreamEntry replacement = stream.truncateAt(survivingEnd, retained, mapOffsetsBelow(points))
                             .withoutMarksAbove(
                                     partition -> retained.get(partition).start());
-                    return startWithReplacement(replacement, points, retained);
+                    List<OffsetRange> replayable = replacement.listReplayableOffsets(retained);
+                    List<SourcePoint> markedPoints = points.stream()
+                            .map(point -> moveToMark(point, replayable.get(point.partition())))
+                            .toList();
+                    return startWithReplacement(replacement, points, retained)
+                            .thenApply(start -> new Start(getTable(), replacement, markedPoints, start.lostNanos()));
                 });
     }
 
-    /** Returns the last read offset within {@code retained}, with the highest watermark that a surviving mark gives it. */
+    /** The watermark of {@code point} is only a lower bound, so reading begins at the last mark before it that is {@code replayable}. */
+    private SourcePoint moveToMark(SourcePoint point, OffsetRange replayable) {
+        return context.listMarks(getTable()).stream()
+                .flatMap(mark -> mark.findPoint(point.partition()).stream())
+                .filter(marked -> replayable.start() <= marked.offset() && marked.offset() <= point.offset())
+                .max(Comparator.comparingLong(SourcePoint::offset))
+                .map(marked -> new SourcePoint(point.partition(), marked.offset(), point.watermarkNanos()))
+                .orElse(point);
+    }
+
+    /** Returns the last read offset that survives within {@code retained}, with the highest watermark that a surviving mark gives it. */
     private SourcePoint findReadPoint(int partition, OffsetRange retained, long survivingEndOffset) {
-        long offset = Math.clamp(findReadOffset(partition), retained.start(), retained.end());
+        long offset =
+                Math.clamp(Math.min(findReadOffset(partition), survivingEndOffset), retained.start(), retained.end());
         long watermarkNanos = context.listMarks(getTable()).stream()
                 .flatMap(mark -> mark.findPoint(partition).stream())
                 .filter(point -> point.offset() <= Math.min(offset, survivingEndOffset))
@@ -181,12 +193,9 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
         return new SourcePoint(partition, offset, watermarkNanos);
     }
 
-    private static Map<Integer, List<OffsetRange>> mapOffsetsBelow(
-            List<SourcePoint> points, IntToLongFunction maxOffset) {
+    private static Map<Integer, List<OffsetRange>> mapOffsetsBelow(List<SourcePoint> points) {
         Map<Integer, List<OffsetRange>> rangesByPartition = new TreeMap<>();
-        points.forEach(point -> rangesByPartition.put(
-                point.partition(),
-                List.of(new OffsetRange(0, Math.min(point.offset(), maxOffset.applyAsLong(point.partition()))))));
+        points.forEach(point -> rangesByPartition.put(point.partition(), List.of(new OffsetRange(0, point.offset()))));
         return rangesByPartition;
     }
 

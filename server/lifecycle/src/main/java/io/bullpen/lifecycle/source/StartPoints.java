@@ -5,7 +5,9 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Where a query begins to read each partition.
@@ -49,12 +51,13 @@ public record StartPoints(List<SourcePoint> points, boolean complete, long skipp
      */
     private static SourcePoint findFirstRetainedPoint(List<ReplayMark> marks, int partition, long firstOffset) {
         MarkedPoint previous = null;
+        Set<Integer> earlierDataflowIds = new HashSet<>();
         for (MarkedPoint marked : listPoints(marks, partition)) {
             if (marked.point().offset() < firstOffset) {
                 previous = marked;
+                earlierDataflowIds.add(marked.mark().dataflowId());
             } else if (marked.point().offset() == firstOffset
-                    || (previous != null
-                            && previous.mark().dataflowId() == marked.mark().dataflowId())) {
+                    || earlierDataflowIds.contains(marked.mark().dataflowId())) {
                 return marked.point();
             }
         }

@@ -112,6 +112,26 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         assertThat(readResults("history")).as("results of the new query").noneMatch(row -> row.contains("late"));
     }
 
+    /** The final mark of the dropped query lies between the two marks of the running one. */
+    @Test
+    void excludesARecordThatWasLateForTheSuccessorOfADroppedQuery() {
+        startCluster("off");
+        runFeed(10_000);
+        execute("DROP QUERY totals");
+        runFeed(10_000);
+        execute("CREATE QUERY live WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(10_000);
+        long lateOffset = log.listOffsets("events").getFirst().end();
+        appendEvent(0, "late", 3000);
+        runFeed(5000);
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), lateOffset));
+
+        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
+    }
+
     @Test
     void excludesARecordThatIsLateBecauseOfAnExpiredOne() {
         startCluster("off");

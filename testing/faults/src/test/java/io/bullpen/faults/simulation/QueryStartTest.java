@@ -108,11 +108,16 @@ class QueryStartTest extends CatchUpFixture {
                 .isLessThan(3000);
     }
 
-    @Test
-    void refusesAStartTimeWhoseRecordsHaveExpired() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAStartTimeWhoseRecordsHaveExpired(boolean hasEarliestQuery) {
         startClusterWithoutQuery("off");
         runFeed(20_000);
         expireEvents(105);
+        if (hasEarliestQuery) {
+            execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+            runFeed(3000);
+        }
         String statement = """
                 CREATE QUERY counts WITH ('start' = '2027-01-08 00:00:%d') AS SELECT COUNT(*) AS n
                 FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY window_start, window_end""";

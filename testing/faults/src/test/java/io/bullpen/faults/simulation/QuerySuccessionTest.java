@@ -351,6 +351,17 @@ class QuerySuccessionTest extends SuccessionFixture {
     }
 
     @Test
+    void changesTheWindowsOfTwoBranchesBesideAnUnchangedDelayedOne() {
+        String delayed = formatJoin(formatBars(2), ROWS, 1);
+        execute("CREATE QUERY actual AS " + formatUnion(formatBars(1), formatBars(4), delayed));
+        runFeed(10_000);
+
+        replaceQuery(formatUnion(formatBars(2), formatBars(8), delayed));
+
+        assertEachRowHasOneResult(3);
+    }
+
+    @Test
     void refusesAResetWhoseLongerJoinDelayWouldRepeatRows() {
         execute("CREATE QUERY actual AS " + formatMarkouts(3, 10));
         runFeed(3000);

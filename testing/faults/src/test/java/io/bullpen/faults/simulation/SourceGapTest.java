@@ -324,6 +324,26 @@ class SourceGapTest extends ClusterFixture {
                 .allMatch(audit -> audit.problems().isEmpty());
     }
 
+    /** The row that makes the others late precedes the old read position, and the last of them follow it. */
+    @Test
+    void reportsEveryLateRecordOfARefill() {
+        long syncedOffset = log.listOffsets("events").get(1).end();
+        runFeed(5000);
+        cluster.getProcess("worker").kill();
+        log.truncateRecords(DAMAGED_PARTITION, syncedOffset);
+        appendEvent(1, 0);
+        IntStream.range(0, 100).forEach(_ -> appendEvent(1, 1000));
+        cluster.restartNode("worker");
+        runFeed(15_000);
+        execute(RESUME);
+
+        execute("CREATE QUERY replay WITH ('start' = 'earliest') AS SELECT name FROM events");
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
+
+        assertThat(countRecords("bullpen.late.events")).as("late records").isEqualTo(101);
+        assertOutputEqualsReference();
+    }
+
     @Test
     void appliesNoArrivalBoundOfReplacedRecordsToTheRefill() {
         long backupOffset = log.listOffsets("events").get(1).end();
