@@ -19,13 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Refuses the start time of a new query if records that it cannot read may have rows from that time on. No accepted row exceeds a
- * later one of its partition by more than the lateness, so the first readable row bounds them.
+ * later one of its partition by more than the lateness, so the first readable row bounds them. A heartbeat counts like a row.
  */
 public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry stream, RecentOffsets recentOffsets) {
-    private static final int SCANNED_OFFSET_COUNT = 100;
+    private static final int FIRST_SCAN_OFFSET_COUNT = 100;
+    private static final int MAX_SCAN_OFFSET_COUNT = 100_000;
 
     /** The query would read the {@code retained} offsets from {@code points}, which were selected from {@code marks}. */
     public CompletableFuture<Void> checkStart(
@@ -41,24 +43,15 @@ public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry s
                                     .offset()
                             < point.offset()
                     && !hasArrivedBefore(point, startNanos)) {
-                long endOffset = Math.clamp(
-                        retained.get(partition).end(), point.offset(), point.offset() + SCANNED_OFFSET_COUNT);
+                long endOffset =
+                        Math.max(point.offset(), retained.get(partition).end());
                 ranges.set(partition, new OffsetRange(point.offset(), endOffset));
             }
         }
-        if (startNanos == Long.MIN_VALUE || ranges.stream().allMatch(range -> range.start() == range.end())) {
+        if (startNanos == Long.MIN_VALUE) {
             return CompletableFuture.allOf();
         }
-        Map<Integer, Long> completeNanosByPartition = new HashMap<>();
-        TopicScanner.Visitor visitor = (partition, _, kind, classifier) -> {
-            if (kind == RecordClassifier.Kind.ROW) {
-                long timeNanos = Math.min(classifier.getTimeNanos(), classifier.getTimeCapNanos());
-                completeNanosByPartition.putIfAbsent(
-                        partition, timeNanos + stream.table().latenessNanos() + 1);
-            }
-        };
-        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenAccept(_ -> {
-            long completeNanos = completeNanosByPartition.values().stream().reduce(Long.MIN_VALUE, Math::max);
+        return findCompleteNanos(ranges, FIRST_SCAN_OFFSET_COUNT).thenAccept(completeNanos -> {
             if (completeNanos > startNanos) {
                 throw new QueryException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -68,6 +61,36 @@ public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry s
                                         ValueText.formatTimestamp(startNanos),
                                         ValueText.formatTimestamp(CutTimes.roundUpToSecond(completeNanos))));
             }
+        });
+    }
+
+    /** Returns a time above the rows before {@code ranges}. Scans ten times as many offsets of a partition in which it finds no time. */
+    private CompletableFuture<Long> findCompleteNanos(List<OffsetRange> ranges, int offsetCount) {
+        if (offsetCount > MAX_SCAN_OFFSET_COUNT || ranges.stream().allMatch(range -> range.start() == range.end())) {
+            return CompletableFuture.completedFuture(Long.MIN_VALUE);
+        }
+        Map<Integer, Long> completeNanosByPartition = new HashMap<>();
+        TopicScanner.Visitor visitor = (partition, _, kind, classifier) -> {
+            if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
+                long timeNanos = Math.min(classifier.getTimeNanos(), classifier.getTimeCapNanos());
+                completeNanosByPartition.putIfAbsent(
+                        partition, timeNanos + stream.table().latenessNanos() + 1);
+            }
+        };
+        List<OffsetRange> scanned = ranges.stream()
+                .map(range -> new OffsetRange(range.start(), Math.min(range.end(), range.start() + offsetCount)))
+                .toList();
+        return TopicScanner.scanRanges(log, executor, stream, scanned, visitor).thenCompose(_ -> {
+            List<OffsetRange> remaining = IntStream.range(0, ranges.size())
+                    .mapToObj(partition -> completeNanosByPartition.containsKey(partition)
+                            ? new OffsetRange(0, 0)
+                            : new OffsetRange(
+                                    scanned.get(partition).end(),
+                                    ranges.get(partition).end()))
+                    .toList();
+            return findCompleteNanos(remaining, 10 * offsetCount)
+                    .thenApply(laterNanos ->
+                            completeNanosByPartition.values().stream().reduce(laterNanos, Math::max));
         });
     }
 

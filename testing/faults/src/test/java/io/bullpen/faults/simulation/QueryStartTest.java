@@ -3,8 +3,11 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -128,6 +131,21 @@ class QueryStartTest extends CatchUpFixture {
         runFeed(5000);
 
         assertThat(readResults("counts")).containsOnly("{\"n\":20}");
+    }
+
+    @Test
+    void refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow() {
+        startClusterWithoutQuery("off");
+        runFeed(10_000);
+        for (int index = 0; index < 1000; index++) {
+            log.appendRecord(new LogPartition("events", index % 2), null, ByteSlice.ofUtf8("no row"), Map.of());
+        }
+        runFeed(10_000);
+        expireEvents(100);
+
+        assertThatThrownBy(() ->
+                        execute("CREATE QUERY names WITH ('start' = '2027-01-08 00:00:10') AS SELECT name FROM events"))
+                .hasMessageContaining("retention");
     }
 
     @Test
