@@ -173,7 +173,9 @@ final class SelectCommands {
             return openPreview(catalog, query);
         }
         QueryEntry entry = CatalogLookup.findQuery(catalog, source.name()).orElse(null);
-        if (entry != null && !catalog.references().containsKey(source.name())) {
+        if (entry != null
+                && !catalog.references().containsKey(source.name())
+                && AggregateOrderCheck.dependsOnOrder(query.plan())) {
             AggregateOrderCheck.requireOrderedGroups(query.plan(), CommittedRows.listDefinitions(log, catalog, entry));
         }
         LocalSelect select = new LocalSelect(query, catalog);

@@ -606,4 +606,23 @@ class CompleteAnswersTest extends SessionFixture {
         appendTrade(1, -1_000);
         return "SELECT SECOND(ts) FROM trades WHERE ts < '2027-01-07 23:59:58'";
     }
+
+    @Test
+    void refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap() throws InterruptedException {
+        String select = """
+                QUERY bars AS SELECT symbol, COUNT(*) AS n FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+                GROUP BY symbol, %s window_start, window_end""";
+        String lastValues = "SELECT LAST_VALUE(n) FROM bars GROUP BY symbol";
+        execute("CREATE " + select.formatted("ts,"));
+        execute("CREATE " + select.formatted("").replace("bars", "unchanged"));
+        failAndResumeAfterGap("bars");
+        execute("CREATE OR REPLACE " + select.formatted(""));
+
+        assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
+        assertThat(queryRows(lastValues.replace("bars", "unchanged"))).isEmpty();
+
+        failAndResumeAfterGap("bars");
+        assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
+        assertThat(queryRows(lastValues.replace("bars", "unchanged"))).isEmpty();
+    }
 }

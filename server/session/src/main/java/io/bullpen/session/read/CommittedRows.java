@@ -22,7 +22,6 @@ import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,25 +154,35 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
     /** Returns the definitions that write the results of {@code entry}, or none if a gap has removed a replaced one from the catalog. */
     public static List<StandingQuery> listDefinitions(LogService log, Catalog catalog, QueryEntry entry)
             throws InterruptedException {
-        // A single removed writer continues after its gap with the same definition.
-        Set<String> replacedTopicIds = new HashSet<>();
+        List<QueryEntry> versions = QueryLineage.of(catalog, entry).versions();
+        String topicId = catalog.gaps().isEmpty()
+                ? ""
+                : Topic.describeTopic(log, entry.topic()).id();
+        // A single removed writer continues after its gap as a new version with the same definition. That version
+        // stands for it even without output, and must be in the catalog or be the removed writer of the next gap.
+        Set<Integer> resumedIds = Set.of();
         for (SourceGap gap : catalog.gaps()) {
-            Set<String> topicIds = new HashSet<>();
-            for (SourceGap.RemovedWriter writer : gap.removedWriters()) {
-                if (!topicIds.add(writer.topicId())) {
-                    replacedTopicIds.add(writer.topicId());
-                }
+            List<Integer> removedIds = gap.removedWriters().stream()
+                    .filter(writer -> writer.topicId().equals(topicId))
+                    .map(SourceGap.RemovedWriter::queryId)
+                    .toList();
+            if (removedIds.size() > 1 || (!resumedIds.isEmpty() && !resumedIds.containsAll(removedIds))) {
+                return List.of();
+            }
+            if (!removedIds.isEmpty()) {
+                resumedIds = gap.resultOffsets().keySet();
             }
         }
-        if (!replacedTopicIds.isEmpty()
-                && replacedTopicIds.contains(
-                        Topic.describeTopic(log, entry.topic()).id())) {
-            return List.of();
+        List<StandingQuery> definitions = new ArrayList<>();
+        boolean hasResumedVersion = false;
+        for (QueryEntry version : versions) {
+            boolean isResumed = resumedIds.contains(version.query().id());
+            hasResumedVersion |= isResumed;
+            if (isResumed || version.hasOutput() || version.isCurrent()) {
+                definitions.add(version.query());
+            }
         }
-        return QueryLineage.of(catalog, entry).versions().stream()
-                .filter(version -> version.hasOutput() || version.isCurrent())
-                .map(QueryEntry::query)
-                .toList();
+        return hasResumedVersion || resumedIds.isEmpty() ? definitions : List.of();
     }
 
     /** Returns the position of a subscription after the rows that it has returned. */

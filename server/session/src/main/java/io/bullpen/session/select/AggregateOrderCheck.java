@@ -27,6 +27,12 @@ import java.util.stream.Stream;
 public final class AggregateOrderCheck {
     private AggregateOrderCheck() {}
 
+    public static boolean dependsOnOrder(LogicalPlan plan) {
+        return plan.listNodes(WindowAggregateNode.class).stream()
+                .flatMap(groups -> groups.calls().stream())
+                .anyMatch(AggregateCall::dependsOnOrder);
+    }
+
     /**
      * Fails if {@code plan}, which reads the results of a query, has such an aggregate.
      *
