@@ -10,7 +10,7 @@ Only `cluster stop` and a new start repaired that. No data was lost. It was a re
 **Cause.** `BrokerLogin` made Kafka's clients trust exactly the first certificate of `node.crt`, not its key, and the running brokers presented the old one.
 
 **Fix.** The brokers no longer present `node.crt`. `BrokerLogin` derives the key of a certificate authority from `node.key`, as it derives the password.
-Each broker issues itself a certificate of the nodes' key from it, and clients trust only that authority. As before, only a holder of `node.key` is trusted.
+Each broker issues itself a certificate from it, and clients trust only that authority. As before, only a holder of `node.key` is trusted.
 
 **Cost.** Clients that cannot read `broker-login.properties` verify the brokers with `<data-dir>/broker-ca.crt`, not with `ca.crt`. No release had secured brokers.
 

@@ -2,6 +2,7 @@ package io.bullpen.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record BrokerLogin(Credentials credentials) {
                 "sasl.mechanism", "PLAIN",
                 "sasl.jaas.config", formatLogin(""),
                 "ssl.truststore.type", "PEM",
-                // The authority certifies only the nodes' key, so host names are irrelevant.
+                // The authority certifies only the brokers' key, so host names are irrelevant.
                 "ssl.truststore.certificates", issueAuthorityCertificate(),
                 "ssl.endpoint.identification.algorithm", "");
     }
@@ -42,22 +43,30 @@ public record BrokerLogin(Credentials credentials) {
         properties.put("listener.name.plaintext.plain.sasl.jaas.config", login);
         properties.put("listener.name.controller.plain.sasl.jaas.config", login);
         properties.put("ssl.keystore.type", "PEM");
-        properties.put("ssl.keystore.key", credentials.readFile(Credentials.KEY_FILE));
+        // Kafka cannot parse every type of key that node.key may have.
+        KeyPair brokerKeys = deriveKeyPair("key of the bundled broker");
+        properties.put(
+                "ssl.keystore.key",
+                CertificateAuthority.formatPem(
+                        "PRIVATE KEY", brokerKeys.getPrivate().getEncoded()));
         properties.put(
                 "ssl.keystore.certificate.chain",
-                deriveAuthority().issueNodeCertificate(credentials.getPublicKey(), List.of()));
+                deriveAuthority().issueNodeCertificate(brokerKeys.getPublic(), List.of()));
         return properties;
     }
 
-    /** Returns a PEM certificate that verifies every broker with the nodes' key, whenever that broker started. */
+    /** Returns a PEM certificate that verifies every broker with these credentials, whenever that broker started. */
     public String issueAuthorityCertificate() throws IOException {
         return deriveAuthority().issueRootCertificate();
     }
 
     private CertificateAuthority deriveAuthority() {
-        BigInteger secret = new BigInteger(credentials.signText("authority of the bundled broker"), 16);
         return new CertificateAuthority(
-                AUTHORITY_NAME, CertificateAuthority.deriveKeyPair(secret), Instant.EPOCH, NO_EXPIRATION);
+                AUTHORITY_NAME, deriveKeyPair("authority of the bundled broker"), Instant.EPOCH, NO_EXPIRATION);
+    }
+
+    private KeyPair deriveKeyPair(String purpose) {
+        return CertificateAuthority.deriveKeyPair(new BigInteger(credentials.signText(purpose), 16));
     }
 
     private String formatLogin(String otherOptions) {

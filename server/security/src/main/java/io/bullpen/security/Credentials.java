@@ -50,13 +50,11 @@ public final class Credentials {
     private final Path directory;
     private final SSLContext tlsContext;
     private final Key signatureKey;
-    private final PublicKey publicKey;
 
-    private Credentials(Path directory, SSLContext tlsContext, PrivateKey nodeKey, PublicKey publicKey) {
+    private Credentials(Path directory, SSLContext tlsContext, PrivateKey nodeKey) {
         signatureKey = new SecretKeySpec(nodeKey.getEncoded(), "HmacSHA256");
         this.directory = directory.toAbsolutePath().normalize();
         this.tlsContext = tlsContext;
-        this.publicKey = publicKey;
     }
 
     public static Credentials readDirectory(Path directory) throws IOException {
@@ -65,7 +63,7 @@ public final class Credentials {
             PrivateKey key =
                     readKey(directory.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
             checkKeyPair(chain[0].getPublicKey(), key);
-            return new Credentials(directory, createTlsContext(chain, key), key, chain[0].getPublicKey());
+            return new Credentials(directory, createTlsContext(chain, key), key);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "the credentials in %s are invalid (%s); expected a PEM chain in %s and its PKCS #8 key in %s"
@@ -120,10 +118,6 @@ public final class Credentials {
     public String formatUrlParameters() {
         return "sslmode=verify-ca&sslrootcert=%s&passfile=%s"
                 .formatted(encodePath(AUTHORITY_FILE), encodePath(PASSWORD_FILE));
-    }
-
-    PublicKey getPublicKey() {
-        return publicKey;
     }
 
     String readFile(String fileName) throws IOException {
