@@ -625,4 +625,18 @@ class CompleteAnswersTest extends SessionFixture {
         assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
         assertThat(queryRows(lastValues.replace("bars", "unchanged"))).isEmpty();
     }
+
+    @Test
+    void returnsTheLastValueAfterAGapInSeveralStreams() throws InterruptedException {
+        topics.ensureTopic("quotes", 1);
+        execute(CREATE_TRADES.replace("trades", "quotes"));
+        execute("""
+                CREATE QUERY joined AS SELECT t.symbol, q.ts FROM trades t
+                ASOF JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts""");
+        failAndResumeAfterGap("joined");
+
+        assertThat(control.catalog.gaps()).hasSize(2);
+        assertThat(queryRows("SELECT LAST_VALUE(ts) FROM joined GROUP BY symbol"))
+                .isEmpty();
+    }
 }

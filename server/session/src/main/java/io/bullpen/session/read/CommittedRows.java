@@ -162,6 +162,10 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         // stands for it even without output, and must be in the catalog or be the removed writer of the next gap.
         Set<Integer> resumedIds = Set.of();
         for (SourceGap gap : catalog.gaps()) {
+            // One resumption records a gap for each of its streams.
+            if (gap.resultOffsets().keySet().equals(resumedIds)) {
+                continue;
+            }
             List<Integer> removedIds = gap.removedWriters().stream()
                     .filter(writer -> writer.topicId().equals(topicId))
                     .map(SourceGap.RemovedWriter::queryId)
