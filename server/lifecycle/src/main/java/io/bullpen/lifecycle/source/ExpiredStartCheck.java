@@ -33,13 +33,15 @@ public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry s
     public CompletableFuture<Void> checkStart(
             long startNanos, List<SourcePoint> points, List<ReplayMark> marks, List<OffsetRange> retained) {
         List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(retained.size(), new OffsetRange(0, 0)));
-        // The start of an 'earliest' query is a mark although it can follow removed rows.
-        List<ReplayMark> timedMarks = marks.stream()
-                .filter(mark -> mark.timeNanos() != Long.MIN_VALUE)
-                .toList();
         for (SourcePoint point : points) {
             int partition = point.partition();
-            if (StartPoints.findLastPointBefore(timedMarks, partition, startNanos)
+            // The start of an 'earliest' query, and its checkpoints before its first row, can follow removed rows.
+            List<ReplayMark> timedMarks = marks.stream()
+                    .filter(mark -> mark.timeNanos() != Long.MIN_VALUE
+                            && SourcePoint.selectPoint(mark.points(), partition).watermarkNanos() != Long.MIN_VALUE)
+                    .toList();
+            if (retained.get(partition).start() > 0
+                    && StartPoints.findLastPointBefore(timedMarks, partition, startNanos)
                                     .offset()
                             < point.offset()
                     && !hasArrivedBefore(point, startNanos)) {

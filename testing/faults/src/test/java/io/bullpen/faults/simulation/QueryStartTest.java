@@ -148,6 +148,26 @@ class QueryStartTest extends CatchUpFixture {
                 .hasMessageContaining("retention");
     }
 
+    /** Partition 1 has no later record, so the checkpoint precedes the first retained row of partition 0. */
+    @Test
+    void refusesAnExpiredStartTimeAfterTheCheckpointOfAnEarliestQuery() {
+        startClusterWithoutQuery("off");
+        runFeed(5000);
+        for (int index = 0; index < 150; index++) {
+            appendEvent(0, 0);
+            simulator.runFor(100);
+        }
+        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), 150));
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        simulator.runFor(10_000);
+        execute("DROP QUERY totals");
+        simulator.runFor(10_000);
+
+        assertThatThrownBy(() ->
+                        execute("CREATE QUERY names WITH ('start' = '2027-01-08 00:00:10') AS SELECT name FROM events"))
+                .hasMessageContaining("retention");
+    }
+
     @Test
     void switchesToARebuildWhileThePrimaryIsBehind() {
         startCluster("off");
