@@ -55,6 +55,7 @@ final class RetentionMonitor implements AutoCloseable {
     /** The ends of the offsets that are expiring by the time since they were listed, which does not depend on this node's wall clock. */
     private final Map<Integer, Long> agedOffsets = new HashMap<>();
 
+    private final Map<Integer, Long> startOffsets = new HashMap<>();
     private long nextPollMillis = Long.MIN_VALUE;
     /** When the topic's description was first requested after its last answer, or {@code Long.MAX_VALUE}. */
     private long unansweredSinceMillis = Long.MAX_VALUE;
@@ -77,6 +78,11 @@ final class RetentionMonitor implements AutoCloseable {
                         agedOffsets.getOrDefault(partition, 0L),
                         retentionBytes < 0 ? 0 : getSize(partition).findOffsetBefore(retentionBytes / 2))
                 .reduce(0, Math::max);
+    }
+
+    /** Returns true if {@code offset} was below the start of {@code partition} at the last poll. */
+    boolean hasExpired(int partition, long offset) {
+        return offset < startOffsets.getOrDefault(partition, 0L);
     }
 
     boolean hasSizeLimit() {
@@ -137,7 +143,11 @@ final class RetentionMonitor implements AutoCloseable {
         }
         return log.listAvailableOffsets(topic)
                 .thenComposeAsync(
-                        retained -> CompletableFuture.allOf(measureAges(retained), measureSizes(retained)), term);
+                        retained -> {
+                            retained.forEach((index, range) -> startOffsets.put(index, range.start()));
+                            return CompletableFuture.allOf(measureAges(retained), measureSizes(retained));
+                        },
+                        term);
     }
 
     private CompletableFuture<Void> measureAges(Map<Integer, OffsetRange> retained) {

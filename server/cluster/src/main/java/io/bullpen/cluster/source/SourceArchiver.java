@@ -208,7 +208,11 @@ public final class SourceArchiver {
                             .orElseThrow())
                     .toList();
             RetentionMonitor monitor = getMonitor(stream);
-            skipsBackoff = isExpiringInStall(needed.getFirst().reader(), monitor, starts);
+            // A dataflow that reads its archive advances without reading the records that expire next.
+            skipsBackoff = isExpiringInStall(needed.getFirst().reader(), monitor, starts)
+                    || IntStream.range(0, starts.size())
+                            .anyMatch(index ->
+                                    monitor.hasExpired(index, starts.get(index).offset()));
             return findEarlyEnds(needed.getFirst().reader(), stream, starts)
                     .thenComposeAsync(
                             earlyEnds -> copyRanges(
