@@ -415,6 +415,25 @@ class RetentionTest extends ClusterFixture {
         assertNothingIsLost();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 200, 400})
+    void keepsTheRecordsThatExpireWhileADataflowReadsItsArchiveUnderAFetchQuota(int throttleMillis) {
+        log.enforceRetention("events", 30_000, -1);
+        runFeed(10_000);
+        cluster.getProcess("coordinator").setMaxFetchRecordCount(10);
+        log.throttleClients(throttleMillis, 280_000);
+        cluster.getProcess("worker").kill();
+        runFeed(180_000);
+        cluster.restartNode("worker");
+        cluster.getProcess("worker").setMaxFetchRecordCount(1);
+        runFeed(100_000);
+
+        restartNodes();
+        runFeed(20_000);
+
+        assertNothingIsLost();
+    }
+
     @Test
     void resumesCopyingAfterTheArchiveHasRefusedBatches() {
         log.enforceRetention("events", 60_000, -1);
