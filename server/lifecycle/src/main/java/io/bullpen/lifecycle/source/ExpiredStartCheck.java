@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * Refuses the start time of a new query if records that it cannot read may have rows from that time on. No accepted row exceeds a
- * later one of its partition by more than the lateness, so the first readable row bounds them. A heartbeat counts like a row.
+ * later one of its partition by more than the lateness, so the first readable row bounds them. A heartbeat does not, because it can lag.
  */
 public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry stream, RecentOffsets recentOffsets) {
     private static final int FIRST_SCAN_OFFSET_COUNT = 100;
@@ -73,7 +73,7 @@ public record ExpiredStartCheck(LogService log, Executor executor, StreamEntry s
         }
         Map<Integer, Long> completeNanosByPartition = new HashMap<>();
         TopicScanner.Visitor visitor = (partition, _, kind, classifier) -> {
-            if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
+            if (kind == RecordClassifier.Kind.ROW) {
                 long timeNanos = Math.min(classifier.getTimeNanos(), classifier.getTimeCapNanos());
                 completeNanosByPartition.putIfAbsent(
                         partition, timeNanos + stream.table().latenessNanos() + 1);

@@ -133,12 +133,19 @@ class QueryStartTest extends CatchUpFixture {
         assertThat(readResults("counts")).containsOnly("{\"n\":20}");
     }
 
-    @Test
-    void refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow(boolean areLaggingHeartbeats) {
         startClusterWithoutQuery("off");
         runFeed(10_000);
         for (int index = 0; index < 1000; index++) {
-            log.appendRecord(new LogPartition("events", index % 2), null, ByteSlice.ofUtf8("no row"), Map.of());
+            log.appendRecord(
+                    new LogPartition("events", index % 2),
+                    null,
+                    areLaggingHeartbeats ? null : ByteSlice.ofUtf8("no row"),
+                    areLaggingHeartbeats
+                            ? Map.of("bullpen.watermark", ByteSlice.ofUtf8("2027-01-08T00:00:05Z"))
+                            : Map.of());
         }
         runFeed(10_000);
         expireEvents(100);
