@@ -109,6 +109,38 @@ class QuotaTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "N200", message = "share of the priority reader", intermittent = true)
+    void leavesAThirdOfAFetchQuotaToAPriorityReader() throws Exception {
+        LogPartition partition = cluster.createPartition("contended");
+        List<PartitionFetch> fetches = List.of(new PartitionFetch(partition, null, 0, 1 << 20));
+        try (var log = openThrottledService("consumer_byte_rate", 200_000)) {
+            log.openAppender()
+                    .join()
+                    .append(List.of(encodeValues(partition, List.of("x".repeat(20_000)))))
+                    .join();
+            long endNanos = System.nanoTime() + 6_000_000_000L;
+            List<CompletableFuture<Integer>> fetchCounts = IntStream.range(0, 8)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                            () -> {
+                                try (LogReader reader = index == 0 ? log.openPriorityReader() : log.openReader()) {
+                                    int fetchCount = 0;
+                                    while (System.nanoTime() < endNanos) {
+                                        fetchCount += reader.fetch(fetches, 0).join().getFirst().nextOffset() > 0 ? 1 : 0;
+                                    }
+                                    return fetchCount;
+                                }
+                            },
+                            Thread::startVirtualThread))
+                    .toList();
+            int totalCount = fetchCounts.stream().mapToInt(CompletableFuture::join).sum();
+
+            assertThat((double) fetchCounts.getFirst().join() / totalCount)
+                    .as("share of the priority reader")
+                    .isGreaterThanOrEqualTo(1.0 / 3);
+        }
+    }
+
+    @Test
     void exemptsAPriorityReaderFromTheRequestBackoff() throws Exception {
         LogPartition partition = cluster.createPartition("expiring");
         List<PartitionFetch> fetches = List.of(new PartitionFetch(partition, null, 0, 1 << 20));
