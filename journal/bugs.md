@@ -238,7 +238,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N167 | After a worker and a broker fail together, the fencing may not end | fixed | `TransactionSafetyTest.completesTwoSlowConcurrentFencings`, `stopsACanceledFencing`, `fencesAnUncheckedWriterWithoutARoundTripPerPartition`, `completesASplitTransactionThatExceedsOneFetchResponse`, `AvailabilityTest.cancelsTheFencingOfAFormerLeader`, `recoversAlthoughEveryCoordinatorFencesSlowly` | [N167-fencing-never-ends](N167-fencing-never-ends.md) |
 | N170 | Fencing beside a topic that denies access erases an abort | fixed | `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator` | [N170-denied-topic-loses-abort](N170-denied-topic-loses-abort.md) |
 | N170a | A transaction that hangs in a denied topic is not ended when the access returns | open | expected failure `TransactionSafetyTest.reportsATransactionThatHangsInADeniedTopic` | [N170a-denied-topic-stays-blocked](N170a-denied-topic-stays-blocked.md) |
-| N171 | After a renewal of the certificate, a node of a secured local cluster cannot restart | open | expected failure `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate` | [N171-renewed-certificate-rejects-broker](N171-renewed-certificate-rejects-broker.md) |
+| N171 | After a renewal of the certificate, a node of a secured local cluster cannot restart | fixed | `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate`, `refusesABrokerWithAnotherKey` | [N171-renewed-certificate-rejects-broker](N171-renewed-certificate-rejects-broker.md) |
 | N175 | A replacement moves a branch to another join delay by exchanging windows, or while it renames columns | fixed | `QuerySuccessionTest.refusesToExchangeTheWindowsOfBranchesWithDifferentDelays`, `DefinitionStatementsTest.refusesToMoveABranchWhoseLabelsRecurInAnotherColumn` | [N175-branches-differ-only-in-windows](N175-branches-differ-only-in-windows.md) |
 | N176 | `verify` fails after another client has created a deleted result topic again | fixed | `QueryFailureTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `recordsNoDeletionOfATopicThatNeverHadARow`, `QuerySuspensionTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain` | [N176-result-topic-created-again](N176-result-topic-created-again.md) |
 | N177 | After a truncation, 'latest' includes rows from before its statement | fixed | `SourceGapTest.startsAtLatestWithoutTheScanOfTruncatedRecords` | [N177-cached-tail-survives-gap](N177-cached-tail-survives-gap.md) |
@@ -252,15 +252,22 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N185 | Waiting records expire while the archiving node cannot reach their source | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileTheLeaseHolderCannotReachTheSource`, `keepsTheRecordsOfAStreamWhileNoCoordinatorRunsAndNoWorkerReachesAnother`; expected failure `keepsTheRecordsThatExpireWhileOnlyTheLeaderCannotReachTheSource` | [N185-archiver-cannot-reach-source](N185-archiver-cannot-reach-source.md) |
 | N186 | Under a fetch quota, the archive pauses while the records of a stalled query expire | fixed | `RetentionTest.keepsTheRecordsThatExpireUnderAFetchQuotaWhileNoWorkerRuns` | [N186-fetch-quota-defeats-archive](N186-fetch-quota-defeats-archive.md) |
 | N190 | Unframed records that name low schema IDs cost registry requests despite a listing | open | expected failure `SchemaEvolutionTest.sendsFewerRequestsThanThereAreUnframedRecordsWithLowIds` | [N190-low-schema-ids-cost-requests](N190-low-schema-ids-cost-requests.md) |
+| N200 | Records expire while a dataflow catches up from its archive under a fetch quota | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileADataflowReadsItsArchiveUnderAFetchQuota`; expected failure `QuotaTest.leavesAThirdOfAFetchQuotaToAPriorityReader` | [N200-catch-up-under-quota-defeats-archive](N200-catch-up-under-quota-defeats-archive.md) |
 | N210 | A pg8000 connection hangs after an invalid `SELECT` with a parameter | fixed | `SocketClientTest.runsAStatementThatFollowsTheBindOfAFailedDescription` | [N210-pg8000-hangs-after-error](N210-pg8000-hangs-after-error.md) |
-| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
+| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
 | N212 | asyncpg truncates 0.5 in `$1 * INTERVAL '1 hour'` and in `($1)::numeric` | fixed | `PreparedStatementTest.describesAFactorAsNumeric` | [N212-factor-parameter-is-truncated](N212-factor-parameter-is-truncated.md) |
-| N213 | A time range is called final behind a future record that a reader may still accept | fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound` | [N213-range-ignores-undecided-record](N213-range-ignores-undecided-record.md) |
+| N213 | A time range is called final behind a future record that a reader may still accept | partly fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound`, `returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt`; expected failure `keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue` | [N213-range-ignores-undecided-record](N213-range-ignores-undecided-record.md) |
+| N214 | A time condition within an aggregate's argument gives a preview instead of an error | fixed | `CompleteAnswersTest.previewsAConditionOnAnAggregateUnlessItSelectsTimes` | [N214-aggregated-time-condition](N214-aggregated-time-condition.md) |
+| N215 | `INSERT` and `UPDATE` store 2.7 as the integer 2 | fixed | `ReferenceStatementsTest.roundsANumberThatIsAssignedToAnIntegerColumn` | [N215-insert-truncates-fraction](N215-insert-truncates-fraction.md) |
+| N216 | An interval's factor is refused if the same parameter also meets a `DECIMAL` or `DOUBLE` | fixed | `CompleteAnswersTest.infersATypeAndAWholeSampleThatSuitEveryUse` | [N216-interval-factor-used-twice](N216-interval-factor-used-twice.md) |
 | N220 | Resumed queries stay unmerged for over 150 s | not a bug | `DataflowMergeTest.mergesResumedQueriesAfterTheDeferralUnderLastingLatency` | [N220-resumed-queries-merge-late](N220-resumed-queries-merge-late.md) |
-| N221 | A new query omits retained rows while a truncation has failed another dataflow of its stream | fixed | `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin` | [N221-failed-join-keeps-stale-marks](N221-failed-join-keeps-stale-marks.md) |
+| N221 | A new query omits retained rows while a truncation has failed another dataflow of its stream | fixed | `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation` | [N221-failed-join-keeps-stale-marks](N221-failed-join-keeps-stale-marks.md) |
 | N222 | After RESUME AFTER GAP, a late record at a truncated offset is in no side output | fixed | `SourceGapTest.reportsALateRecordAtATruncatedOffsetOnceAQueryReadsIt` | [N222-gap-omits-late-record-at-reused-offset](N222-gap-omits-late-record-at-reused-offset.md) |
-| N223 | After the last query is dropped and retention passes, a new query publishes late records | fixed | `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery` | [N223-dropped-query-forgets-watermark](N223-dropped-query-forgets-watermark.md) |
+| N223 | After the last query is dropped and retention passes, a new query publishes late records | partly fixed | `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`; expected failure `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop` | [N223-dropped-query-forgets-watermark](N223-dropped-query-forgets-watermark.md) |
 | N224 | With a standby coordinator, a future record is admitted during an outage of all workers | fixed | `FastClockTest.makesNoRecordLateWhileTheWorkersAreDownBesideAStandbyCoordinator` | [N224-standby-coordinator-admits-future-record](N224-standby-coordinator-admits-future-record.md) |
+| N225 | A query whose 'start' precedes removed records publishes a partial window | fixed | `QueryStartTest.refusesAStartTimeWhoseRecordsHaveExpired`, `refusesAnExpiredStartTimeAfterTheCheckpointOfAnEarliestQuery`, `refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow` | [N225-expired-start-has-partial-window](N225-expired-start-has-partial-window.md) |
+| N226 | A refused CREATE QUERY registers its result schema | fixed | `SchemaEvolutionTest.registersNoSchemaForARefusedCreation` | [N226-refused-creation-registers-schema](N226-refused-creation-registers-schema.md) |
+| N230 | A secured local cluster with an Ed25519 `node.key` does not start | fixed | `BrokerLoginTest.givesBrokersAnEcKeyIfTheNodeKeyIsEd25519` | [N230-ed25519-key-stops-broker](N230-ed25519-key-stops-broker.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](L2a-merges-between-removals-and-saves.md) |
@@ -369,27 +376,22 @@ Promises that no test has targeted since 0.2.0:
 Fixes that no independent test has targeted:
 
 - F2 to F4, F6, F6a, F11 to F13, F16, F47, F48, F50, F51, F53, F54a, F57 to F59, F61, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31 to N33 and N44.
-- K6, K8b, K12, K22, K23, K26a, K30, K32a, K37a, K43, K44b, K47b, K47c, K47e, L13, N66, N69 to N75 and N77 to N80.
-- N84, N85, N88, N92 to N94, N96, N97, N99, N100, N105, N107, N117, N120, N122, N122a, N124, and all from N126 on.
+- K8b, K12, K22, K23, K26a, K30, K32a, K37a, K43, K44b, K47b, K47c, K47e, L13, N66, N69 to N75 and N77 to N79.
+- N93, N94, N96, N100, N105, N107, N117, N120, N122a, N129's memory limit, N160, N161, N165, N166 and N179. The test of N170 was inconclusive.
 
-Tests that were not seen failing without their fix: those of K47g, N87, N135, N136, N140 and N143 to N145, four of N150, F52's broker test, and one each of K32 and N78.
+One test of N211 was not seen failing without its fix: `returnsTheLastValueAfterAGapInSeveralStreams`.
 
 ## Leads
 
-- Read: `WriterFencer` skips a topic that denies access, so a transaction that hangs there could lose its abort, and be committed later.
-- Read: the catalog stores no ID of a result topic, so its deletion goes unnoticed if another client creates it again before `RESUME`.
-- Read: after a broker's restore, arrival bounds and schema offsets of replaced records can apply to the refill (N166). A cached tail of the stream may survive a gap.
-- Read: a lagging partition, or a record within the lateness, can contradict the last unmatched rows of a preview (N148).
-- Read: a replacement still matches branches by position if one of each pair keeps what distinguishes it (N96).
-- Seen once: pg8000 gets one row for `DISTINCT ON ($1)`, and asyncpg truncates a fractional bound on `EXTRACT(EPOCH ...)`.
-- Seen once: with an archived 50 MB batch that was dated 1 s ahead, the output had 15 rows that the script's checker took for late (N130).
-- Read: K6's error is lost if the leader fails before the activation. On a single broker it may be needless.
-- Read: under a fetch quota, the archive still pauses between segments. A worker that holds the archiver's lease may be unable to reach a remote source.
+- Read: the journal files of N170, N176, N178, N221 and N225 each name a case that their fix does not cover. None was reproduced.
+- Read: on a single broker, K6's error may be needless.
+- Read: each move of the archiver's lease discards the listings and size samples of `RetentionMonitor`. A stalled table's archive may take the fetch quota of healthy ones (N186).
 - Read: one large `COPY` or `UPDATE` is held in several copies, and a node that skips to a snapshot briefly holds two catalogs.
-- Read: a preview may fail on a registry error for a later record that it does not need.
-- Read: messages between workers name no cluster. An older copy of a broker is not detected if its catalog has grown beyond the node's offset.
-- Seen once, on a loaded machine: resumed queries stayed unmerged for over 150 s.
-- Seen once: after broker crashes, the leader repeatedly logged that an archive topic refused a batch.
+- Read: adding partitions to a query's `'topic'` invalidates the positions of its subscriptions.
+- Seen once, on an overloaded machine with three brokers: 24 of 73 future records were admitted, some while workers and a leader ran (K20). Statements waited up to 144 s (K30).
+- Seen once: after broker crashes, the leader repeatedly logged that an archive topic refused a batch (L3).
 - Seen once: under a fetch quota with faults, two replaced queries had no output for 112 s, against 60 s for the others.
-- Seen: the console's SQL page does not warn if a subscribed query stalls while Kafka answers. `SELECT r.id AS z, id AS z ... ORDER BY z` is needlessly refused.
+- Seen once: after denied topics and kills, an offline `verify` named a row from the moment of the shutdown (N170).
+- Seen: the scenario of K32a's test exhausts its 1 GB heap after about 340 simulated seconds; the test runs 200.
+- Seen: a time bound on `GREATEST(a.ts, b.ts)` is refused with `0A000`, and `LIMIT $1` with NULL is a syntax error.
 - Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.

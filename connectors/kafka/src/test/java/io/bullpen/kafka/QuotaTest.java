@@ -125,14 +125,21 @@ class QuotaTest {
                                 try (LogReader reader = index == 0 ? log.openPriorityReader() : log.openReader()) {
                                     int fetchCount = 0;
                                     while (System.nanoTime() < endNanos) {
-                                        fetchCount += reader.fetch(fetches, 0).join().getFirst().nextOffset() > 0 ? 1 : 0;
+                                        fetchCount += reader.fetch(fetches, 0)
+                                                                .join()
+                                                                .getFirst()
+                                                                .nextOffset()
+                                                        > 0
+                                                ? 1
+                                                : 0;
                                     }
                                     return fetchCount;
                                 }
                             },
                             Thread::startVirtualThread))
                     .toList();
-            int totalCount = fetchCounts.stream().mapToInt(CompletableFuture::join).sum();
+            int totalCount =
+                    fetchCounts.stream().mapToInt(CompletableFuture::join).sum();
 
             assertThat((double) fetchCounts.getFirst().join() / totalCount)
                     .as("share of the priority reader")

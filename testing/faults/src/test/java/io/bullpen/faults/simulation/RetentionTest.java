@@ -416,7 +416,7 @@ class RetentionTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 400})
+    @ValueSource(ints = {50, 100, 200, 400})
     void keepsTheRecordsThatExpireWhileADataflowReadsItsArchiveUnderAFetchQuota(int throttleMillis) {
         log.enforceRetention("events", 30_000, -1);
         runFeed(10_000);
