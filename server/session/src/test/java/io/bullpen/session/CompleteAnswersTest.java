@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReferenceEntry;
@@ -624,6 +625,22 @@ class CompleteAnswersTest extends SessionFixture {
         failAndResumeAfterGap("bars");
         assertFails(lastValues, SqlState.FEATURE_NOT_SUPPORTED, "result key");
         assertThat(queryRows(lastValues.replace("bars", "unchanged"))).isEmpty();
+    }
+
+    @Test
+    void refusesTheLastValueIfAGapInterruptsARebuildWithAnotherKey() throws InterruptedException {
+        String select = """
+                QUERY totals AS SELECT symbol, ts, COUNT(*) OVER (PARTITION BY %s ORDER BY ts ROWS UNBOUNDED PRECEDING) AS n
+                FROM trades""";
+        execute("CREATE " + select.formatted("symbol, SECOND(ts)"));
+        DataflowEntry dataflow = getDataflow("totals");
+        control.earliestCutsByDataflow.put(dataflow.id(), toNanos(5000));
+        execute("CREATE OR REPLACE " + select.formatted("symbol"));
+        assertThat(getQuery("totals").hasOutput()).isFalse();
+
+        failAndResumeAfterGap(dataflow);
+
+        assertFails("SELECT LAST_VALUE(n) FROM totals GROUP BY symbol", SqlState.FEATURE_NOT_SUPPORTED, "result key");
     }
 
     @Test

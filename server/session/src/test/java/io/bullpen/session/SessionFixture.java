@@ -141,11 +141,14 @@ abstract class SessionFixture {
     }
 
     void failAndResumeAfterGap(String queryName) throws InterruptedException {
-        DataflowEntry dataflow = getDataflow(queryName);
+        failAndResumeAfterGap(getDataflow(queryName));
+    }
+
+    void failAndResumeAfterGap(DataflowEntry dataflow) throws InterruptedException {
         control.applyChanges(List.of(
                 new DataflowChange.SetError("data was lost").forDataflow(dataflow.id()),
                 new DataflowChange.ProposeGeneration().forDataflow(dataflow.id())));
-        Generation generation = getDataflow(queryName).generation();
+        Generation generation = control.catalog.dataflows().get(dataflow.id()).generation();
         Generation.Recovery initial = generation.recovery();
         var recovery = new Generation.Recovery(
                 generation.number(), initial.checkpoint(), initial.outputs(), Map.of(), Map.of(), initial.rowCounts());

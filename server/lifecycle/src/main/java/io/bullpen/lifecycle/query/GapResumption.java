@@ -183,7 +183,8 @@ public final class GapResumption {
         for (QueryEntry current : queries) {
             for (QueryEntry version :
                     QueryLineage.of(context.catalog(), current).versions()) {
-                if (hasFailed(version) && version.hasOutput()) {
+                // The successor copies the current version, so that counts even while it rebuilds without output.
+                if ((hasFailed(version) && version.hasOutput()) || version.equals(current)) {
                     lookups.add(context.log()
                             .describeTopic(version.topic())
                             .thenApply(topic -> topic.map(description -> new SourceGap.RemovedWriter(
