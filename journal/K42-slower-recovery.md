@@ -14,4 +14,4 @@ One cause is known. After a restart of the brokers, an aborted transaction may b
 It took at least one round trip for each, in sequence. 8f81eaf had no such check. It explains at most the 5 s between the leader and the tasks; the other phases have not been compared.
 The fix of [N80](N80-slow-fencing-in-planned-takeover.md) does not apply, because the transaction coordinators have changed.
 
-**Fix.** The partitions of one broker now share each fetch ([N167](N167-fencing-never-ends.md)). The restart of all nodes has not been timed again.
+**Fix.** The partitions of one broker now share each fetch ([N167](N167-fencing-never-ends.md)). The restart of all nodes has not been timed again on an idle machine, and has no expected failure. On an overloaded one it took 80 to 108 s.

@@ -11,6 +11,9 @@ The small dataflow was fenced after 8 s, and the large one never. The coordinato
 The brokers' data was deleted with the cluster, so the cause is unknown. That commit precedes the fix of [N80](N80-slow-fencing-in-planned-takeover.md).
 Directed tests showed four defects that give this symptom. Which of them that run had is not known.
 
+The same seed failed again without the fixes, at 5afaa48a: after 140 recoveries and 100 minutes, `kill-cluster` was followed by the same changes of leader. In thread dumps, the fencers were in
+`TailFinder.searchTails`, eight of nine within `scanMarkers`. A run with the fixes, at c8aa8c17 on the same overloaded machine, recovered from that fault in the same minutes, after 108 s.
+
 | defect | fix |
 | --- | --- |
 | Two fencers whose attempts took over 1 s never ended: each one's unconditional `InitProducerId` made the other repeat its check | The writer of an unchecked ID is fenced already, so the fencer sends only the conditional request. This also covers a former leader that has not noticed its successor |

@@ -13,3 +13,6 @@
 **Cost.** One listing of offsets in such a statement.
 
 **Not covered.** A new topic to which another client has written, or that was created while no worker ran and no query failed. Both break the assumptions in the guarantees, and `verify` reports the missing rows.
+A tester saw the same once for a topic that was replaced under a running query, which never failed.
+
+In 1 of 20 deletions under load, the deleted log held 10 rows of a transaction that then committed. `RESUME` counts them as written, like the topic's other rows.

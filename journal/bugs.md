@@ -377,7 +377,7 @@ Fixes that no independent test has targeted:
 
 - F2 to F4, F6, F6a, F11 to F13, F16, F47, F48, F50, F51, F53, F54a, F57 to F59, F61, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31 to N33 and N44.
 - K8b, K12, K22, K23, K26a, K30, K32a, K37a, K43, K44b, K47b, K47c, K47e, L13, N66, N69 to N75 and N77 to N79.
-- N93, N94, N96, N100, N105, N107, N117, N120, N122a, N129's memory limit, N160, N161, N165, N166 and N179. The test of N170 was inconclusive.
+- N93, N94, N96, N100, N105, N107, N117, N120, N122a, N129's memory limit, N160, N161, N165, N166 and N179. No test of N170 is known to have had a hanging transaction. N230 was rerun only by its author.
 
 One test of N211 was not seen failing without its fix: `returnsTheLastValueAfterAGapInSeveralStreams`.
 
@@ -391,7 +391,8 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen once, on an overloaded machine with three brokers: 24 of 73 future records were admitted, some while workers and a leader ran (K20). Statements waited up to 144 s (K30).
 - Seen once: after broker crashes, the leader repeatedly logged that an archive topic refused a batch (L3).
 - Seen once: under a fetch quota with faults, two replaced queries had no output for 112 s, against 60 s for the others.
-- Seen once: after denied topics and kills, an offline `verify` named a row from the moment of the shutdown (N170).
+- Seen: under a fetch quota, a dataflow that read its archive restarted four times, because the archive "was shortened during a scan" (N200).
+- Read: encoding `node.key` differently may change the derived password of the bundled brokers.
 - Seen: the scenario of K32a's test exhausts its 1 GB heap after about 340 simulated seconds; the test runs 200.
 - Seen: a time bound on `GREATEST(a.ts, b.ts)` is refused with `0A000`, and `LIMIT $1` with NULL is a syntax error.
 - Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
