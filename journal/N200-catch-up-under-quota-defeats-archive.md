@@ -12,6 +12,10 @@
 
 **Cost.** Such a dataflow shares the quota with its archive, so it catches up later.
 
-**The tester's case still fails.** With that fix, 28,325 of 55,792 rows were missing in one run. The pauses were thus not its only cause. The archive's reader has no claim to a share of the byte quota,
-and the dataflow's readers take what they can. Output also stalled for 30 to 45 s at a time, perhaps because `FallbackReader.updateListing` scans the archive again. Neither cause is confirmed by a patch.
-A fix needs readers on other nodes to yield to the archiver, and was not tried.
+**The tester's case still fails.** With that fix, 16,683 to 28,325 rows were missing in each of three runs. At five times the feed, 25,029 rows were missing before it and none after it, in one run each.
+The archive's reader has no claim to a share of the byte quota. After each refusal it requests 4 KiB, as the dataflow's readers do, and it also commits after each fetch. Most of its blocks had 3 to 15 KB.
+Output stalled for up to 54 s at a time, perhaps because `FallbackReader.updateListing` scans the archive again.
+
+**Failed attempt.** The archive's reader omitted the pause after a small response, and kept a larger minimum request. With 128 KiB the case passed in 2 of 2 runs. With 512 KiB it failed in 2 of 2, and the archive
+almost stopped growing, presumably because Kafka refused those responses. A constant that suits one quota would thus probably starve the archive under a lower one, so neither was kept.
+A fix needs a size that follows the quota, or readers that yield to the archiver.

@@ -254,7 +254,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N190 | Unframed records that name low schema IDs cost registry requests despite a listing | open | expected failure `SchemaEvolutionTest.sendsFewerRequestsThanThereAreUnframedRecordsWithLowIds` | [N190-low-schema-ids-cost-requests](N190-low-schema-ids-cost-requests.md) |
 | N200 | Records expire while a dataflow catches up from its archive under a fetch quota | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileADataflowReadsItsArchiveUnderAFetchQuota`; expected failure `QuotaTest.leavesAThirdOfAFetchQuotaToAPriorityReader` | [N200-catch-up-under-quota-defeats-archive](N200-catch-up-under-quota-defeats-archive.md) |
 | N210 | A pg8000 connection hangs after an invalid `SELECT` with a parameter | fixed | `SocketClientTest.runsAStatementThatFollowsTheBindOfAFailedDescription` | [N210-pg8000-hangs-after-error](N210-pg8000-hangs-after-error.md) |
-| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
+| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap`, `refusesTheLastValueIfAGapInterruptsARebuildWithAnotherKey` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
 | N212 | asyncpg truncates 0.5 in `$1 * INTERVAL '1 hour'` and in `($1)::numeric` | fixed | `PreparedStatementTest.describesAFactorAsNumeric` | [N212-factor-parameter-is-truncated](N212-factor-parameter-is-truncated.md) |
 | N213 | A time range is called final behind a future record that a reader may still accept | partly fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound`, `returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt`; expected failure `keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue` | [N213-range-ignores-undecided-record](N213-range-ignores-undecided-record.md) |
 | N214 | A time condition within an aggregate's argument gives a preview instead of an error | fixed | `CompleteAnswersTest.previewsAConditionOnAnAggregateUnlessItSelectsTimes` | [N214-aggregated-time-condition](N214-aggregated-time-condition.md) |
