@@ -19,7 +19,7 @@ can answer still falls behind.
 The script still failed in both runs, with 4,448 and 3,315 records rejected after 30 s, at load averages above 20 on 8 cores. Its registry then answered `curl` 370 times a second,
 so the 10,000 requests alone take 27 s, and the HTTP client was a wrong guess.
 
-On an idle machine with 32 cores, the unchanged script passed: all 5,000 records were rejected within its 30 s. On the same kind of machine under load, it failed twice, at 6417b974 and 660fcc76.
+On an idle machine with 32 cores, the unchanged script passed: all 5,000 records were rejected within its 30 s. On the same kind of machine under load, it failed twice, at 6417b974 and 660fcc76, and passed at the latter once the load had fallen.
 
 From 64 unknown IDs on, the coordinator now lists the registry's schemas instead, twice and a second apart. That decides the reported IDs, and every ID more than a million above the listed ones up to the partition's end. So a burst
 costs one delay of a second: the test rejects 40,000 records within 5 s, and failed before. Access rules can filter a listing, so it is used only if it has every schema that the table has stored,

@@ -644,6 +644,28 @@ class CompleteAnswersTest extends SessionFixture {
     }
 
     @Test
+    void ignoresTheColumnsOfAReplacementThatAGapEndedBeforeItsOutput() throws InterruptedException {
+        String select = """
+                QUERY totals WITH ('format' = 'avro') AS
+                SELECT symbol, ts, %s OVER (PARTITION BY symbol ORDER BY ts ROWS UNBOUNDED PRECEDING) AS n FROM trades""";
+        execute("CREATE " + select.formatted("COUNT(*)"));
+        DataflowEntry dataflow = getDataflow("totals");
+        control.earliestCutsByDataflow.put(dataflow.id(), toNanos(5000));
+        execute("CREATE OR REPLACE " + select.formatted("MAX(symbol)"));
+        assertThat(getQuery("totals").hasOutput()).isFalse();
+        failAndResumeAfterGap(dataflow);
+
+        execute("CREATE OR REPLACE " + select.formatted("COUNT(*)"));
+        // The leader removes the versions that have ended.
+        control.applyChanges(control.catalog.queries().values().stream()
+                .filter(version -> !version.isCurrent())
+                .<CatalogChange>map(version -> new CatalogChange.RemoveQuery(version.query().id()))
+                .toList());
+
+        assertThat(queryRows("SELECT n FROM totals")).isEmpty();
+    }
+
+    @Test
     void returnsTheLastValueAfterAGapInSeveralStreams() throws InterruptedException {
         topics.ensureTopic("quotes", 1);
         execute(CREATE_TRADES.replace("trades", "quotes"));

@@ -104,7 +104,7 @@ record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
                         writer.query().id(), writer.query().plan().columns()));
         control.getCatalog().gaps().stream()
                 .flatMap(gap -> gap.removedWriters().stream())
-                .filter(writer -> writer.topicId().equals(topicId))
+                .filter(writer -> writer.topicId().equals(topicId) && writer.startNanos() != QueryEntry.NO_OUTPUT)
                 .forEach(writer -> columnsById.put(writer.queryId(), writer.columns()));
         return columnsById;
     }
