@@ -254,7 +254,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N190 | Unframed records that name low schema IDs cost registry requests despite a listing | open | expected failure `SchemaEvolutionTest.sendsFewerRequestsThanThereAreUnframedRecordsWithLowIds` | [N190-low-schema-ids-cost-requests](N190-low-schema-ids-cost-requests.md) |
 | N200 | Records expire while a dataflow catches up from its archive under a fetch quota | partly fixed | `RetentionTest.keepsTheRecordsThatExpireWhileADataflowReadsItsArchiveUnderAFetchQuota`; expected failure `QuotaTest.leavesAThirdOfAFetchQuotaToAPriorityReader` | [N200-catch-up-under-quota-defeats-archive](N200-catch-up-under-quota-defeats-archive.md) |
 | N210 | A pg8000 connection hangs after an invalid `SELECT` with a parameter | fixed | `SocketClientTest.runsAStatementThatFollowsTheBindOfAFailedDescription` | [N210-pg8000-hangs-after-error](N210-pg8000-hangs-after-error.md) |
-| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap`, `refusesTheLastValueIfAGapInterruptsARebuildWithAnotherKey` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
+| N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap`, `refusesTheLastValueIfAGapInterruptsARebuildWithAnotherKey`, `ignoresTheColumnsOfAReplacementThatAGapEndedBeforeItsOutput` | [N211-last-value-after-key-replacement](N211-last-value-after-key-replacement.md) |
 | N212 | asyncpg truncates 0.5 in `$1 * INTERVAL '1 hour'` and in `($1)::numeric` | fixed | `PreparedStatementTest.describesAFactorAsNumeric` | [N212-factor-parameter-is-truncated](N212-factor-parameter-is-truncated.md) |
 | N213 | A time range is called final behind a future record that a reader may still accept | partly fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound`, `returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt`; expected failure `keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue` | [N213-range-ignores-undecided-record](N213-range-ignores-undecided-record.md) |
 | N214 | A time condition within an aggregate's argument gives a preview instead of an error | fixed | `CompleteAnswersTest.previewsAConditionOnAnAggregateUnlessItSelectsTimes` | [N214-aggregated-time-condition](N214-aggregated-time-condition.md) |
@@ -377,7 +377,7 @@ Fixes that no independent test has targeted:
 
 - F2 to F4, F6, F6a, F11 to F13, F16, F47, F48, F50, F51, F53, F54a, F57 to F59, F61, K2, K3, K7, K15, K19, K26, N12, N13, N19, N22 to N24, N31 to N33 and N44.
 - K8b, K12, K22, K23, K26a, K30, K32a, K37a, K43, K44b, K47b, K47c, K47e, L13, N66, N69 to N75 and N77 to N79.
-- N93, N94, N96, N100, N105, N107, N117, N120, N122a, N129's memory limit, N160, N161, N165, N166 and N179. No test of N170 is known to have had a hanging transaction. N230 was rerun only by its author.
+- N93, N94, N96, N100, N105, N107, N117, N120, N122a, N129's memory limit, N160, N161, N165, N166 and N179. No test of N170 is known to have had a hanging transaction. N230 and the last change of N211 were rerun only by their authors.
 
 One test of N211 was not seen failing without its fix: `returnsTheLastValueAfterAGapInSeveralStreams`.
 

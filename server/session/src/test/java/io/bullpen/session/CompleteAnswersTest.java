@@ -659,7 +659,8 @@ class CompleteAnswersTest extends SessionFixture {
         // The leader removes the versions that have ended.
         control.applyChanges(control.catalog.queries().values().stream()
                 .filter(version -> !version.isCurrent())
-                .<CatalogChange>map(version -> new CatalogChange.RemoveQuery(version.query().id()))
+                .<CatalogChange>map(
+                        version -> new CatalogChange.RemoveQuery(version.query().id()))
                 .toList());
 
         assertThat(queryRows("SELECT n FROM totals")).isEmpty();
