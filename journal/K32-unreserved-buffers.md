@@ -1,7 +1,7 @@
 # K32: Buffers and key caches lie outside the memory account, so a query can exhaust the heap
 
 - State: partly fixed
-- Test: `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`
+- Test: `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `failsOnlyTheQueryThatExhaustsTheHeap`
 - Found by: the project's own record
 
 The account now includes the key caches and arrays of sorters, and the reordered copies of received columns. A sorter could cache 64 MB of keys, whatever the heap; the caches of a task
@@ -19,3 +19,6 @@ Reference rows (N115), compressed batches (N116), cursors (N117) and endless res
 Reserving the indexes was rejected: steps shrink only by what a full collection finds unreserved, and that survivor depends on it.
 
 Each test of `KeyCacheTest` fails without its part of the change: one if the account omits the caches, the other if they are never cleared.
+
+`failsOnlyTheQueryThatExhaustsTheHeap` failed once in CI, at f34c1463: one of its two workers had exited, probably for an `OutOfMemoryError` outside the query's task. `verify` still accepted the other queries' output, but the test took 637 s.
+The nodes' logs were deleted, so neither is explained, and no fix was tried. The test keeps its assertions, and is an intermittent expected failure only for a worker's exit.

@@ -27,3 +27,6 @@ although only the closing `ADVANCE WATERMARK` made it so. The audit now compares
 Fault seeds 7100 to 7102, with 13 faults each at 20,000 trades/s, had 1,027, 1,978 and **6,383 ms** between faults; see [N80](N80-slow-fencing-in-planned-takeover.md). Seed 51804 passed with 910 ms.
 
 **Runs at 8b191604.** Seeds 8301 and 8302, with `--automatic --interval-join` at 500 trades/s, had right output, but **2,643 and 2,103 ms** between faults. Other runs occupied every core of that machine.
+
+**Runs at 660fcc76 and f34c1463.** Seeds 8400 to 8402 ran side by side on 8 cores each, beside a soak. Their output was right, with at most **2,089, 2,735** and 1,530 ms between faults.
+With 16 cores for the cluster and 8 for the clients, three cold starts at 200,000 trades/s peaked at 1,317, 1,150 and 1,364 ms, with queries created and dropped.
