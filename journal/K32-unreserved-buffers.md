@@ -1,7 +1,7 @@
 # K32: Buffers and key caches lie outside the memory account, so a query can exhaust the heap
 
 - State: partly fixed
-- Test: `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `failsOnlyTheQueryThatExhaustsTheHeap`
+- Test: `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap`
 - Found by: the project's own record
 
 The account now includes the key caches and arrays of sorters, and the reordered copies of received columns. A sorter could cache 64 MB of keys, whatever the heap; the caches of a task

@@ -338,7 +338,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog`; expected failure `keepsUpWithEverNewSchemaIdsWithoutAListing` | [K29-ever-new-schema-ids](K29-ever-new-schema-ids.md) |
 | K30 | Statements queue behind slow holds, and a creation defers the start of another table | partly fixed | `QueryStartTest.startsADataflowDuringASlowCreationOnAnotherTable`; expected failure `completesConcurrentStatementsWithinThreeSlowCommits` | [K30-statements-wait-for-holds](K30-statements-wait-for-holds.md) |
 | K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none; it did not repeat | [K31-unexplained-stalls](K31-unexplained-stalls.md) |
-| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `failsOnlyTheQueryThatExhaustsTheHeap` | [K32-unreserved-buffers](K32-unreserved-buffers.md) |
+| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap` | [K32-unreserved-buffers](K32-unreserved-buffers.md) |
 | K32a | Many queries that exhaust the memory together keep restarting their dataflow | fixed | `MemoryLimitTest.stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether` | [K32a-exhaustion-restarts-without-end](K32a-exhaustion-restarts-without-end.md) |
 | K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](K33-unbounded-step.md) |
 | K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](K34-upgrade-looks-like-truncation.md) |

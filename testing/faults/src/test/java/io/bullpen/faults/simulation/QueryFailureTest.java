@@ -392,6 +392,7 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(countMarkerRows()).isEqualTo(MARKER_COUNT);
         assertOutputEqualsReference();
         assertThat(verifyOutput().omissions()).isEmpty();
+        assertThat(verifyOutput().comparisonErrors()).isEmpty();
     }
 
     @Test
