@@ -4,7 +4,7 @@
 - Test: `TransactionSafetyTest.completesASplitTransactionWhoseProducerHasExpired`, `completesATransactionThatIsSplitWhileTheFencerIsPaused`, `completesASplitTransactionWhoseIdHasExpired`, `reportsASplitTransactionWhoseResultsHaveExpired`, `reportsExpiredResultsToEachFencer`, `reportsExpiredResultsAgainAfterARepairOfOtherTopics`, `QueryFailureTest.failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired`, `keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt`; expected failure `TransactionSafetyTest.completesASplitTransactionWhoseResultsHaveExpired`
 - Found by: the project's own record
 
-Both cases lost committed rows on a real broker, with both transaction versions. [kafka-safety.md](kafka-safety.md) describes the repair.
+Both cases lost committed rows on a real broker, with both transaction versions. [kafka-safety.md](../kafka-safety.md) describes the repair.
 
 **Expiry.** The repair read only the partitions for which `DescribeProducers` listed the writer, and leaders forget it after
 `producer.id.expiration.ms`. Unless the fencer has just seen the transaction open, `TailFinder` now finds the partitions by their markers in the log.

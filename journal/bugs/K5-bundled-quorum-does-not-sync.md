@@ -9,7 +9,7 @@
 a host of its own.
 
 The write-ahead log is not used for a quorum: its replay requires that a segment is never truncated, and a follower's is. So the
-cost is that of Kafka's own syncs, with which one broker had a worst p99 of 5.9 s for 300 queries ([commit cost](commit-cost.md)).
+cost is that of Kafka's own syncs, with which one broker had a worst p99 of 5.9 s for 300 queries ([commit cost](../commit-cost.md)).
 The test checks the configuration; no power loss was repeated.
 
 The fault tests and `scripts/measure-targets` now disable the sync explicitly, so their conditions are unchanged.

@@ -4,7 +4,7 @@
 - Test: `IdleTimeoutTest.waitsForTheBackoffOfAStockProducer`, `waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent`, `waitsForProducersAfterAnOutageThatNoLeaderSaw`
 - Found by: an earlier independent test
 
-With a timeout of 5 s, two of four restarts each made about 900 records late. The first repair ([fast-clocks](fast-clocks.md)) restarted
+With a timeout of 5 s, two of four restarts each made about 900 records late. The first repair ([fast-clocks](../fast-clocks.md)) restarted
 the timeout when Kafka answered again. Its test's producer reconnected in 2.5 s, but librdkafka's backoff reaches 10 s, which is
 longer than the timeout.
 

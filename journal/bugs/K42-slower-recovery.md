@@ -10,7 +10,7 @@ One kill took 0.5 s to confirm, 0.2 s to fence and activate, and 0.25 s to resto
 A restart of all nodes took 56 s against that release's 40 s. The brokers served after 22 s, a coordinator led after 38 s, and the tasks started after 43 s.
 The workload has since gained a second stream and dataflow, and eight cold processes share eight cores.
 
-One cause is known. After a restart of the brokers, an aborted transaction may be [split](kafka-safety.md), so the fencer reads the end of each of its partitions.
+One cause is known. After a restart of the brokers, an aborted transaction may be [split](../kafka-safety.md), so the fencer reads the end of each of its partitions.
 It took at least one round trip for each, in sequence. 8f81eaf had no such check. It explains at most the 5 s between the leader and the tasks; the other phases have not been compared.
 The fix of [N80](N80-slow-fencing-in-planned-takeover.md) does not apply, because the transaction coordinators have changed.
 
