@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A release writes the latest version of each format and reads all earlier ones. See docs/upgrading.md.
  */
 public enum StoredFormat {
-    CATALOG(3),
-    POSITION(3),
-    CHECKPOINT(3),
-    ARCHIVE(3);
+    CATALOG(4),
+    POSITION(4),
+    CHECKPOINT(4),
+    ARCHIVE(4);
 
     private static final int FIRST_VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 256 << 10;

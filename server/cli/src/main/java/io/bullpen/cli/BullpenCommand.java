@@ -36,7 +36,7 @@ import picocli.CommandLine.ParameterException;
 @Command(
         name = "bullpen",
         description = "A parallel streaming SQL engine for Kafka.",
-        version = "bullpen 0.3.0",
+        version = "bullpen 0.4.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,

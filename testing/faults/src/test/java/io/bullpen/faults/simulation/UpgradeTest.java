@@ -73,7 +73,18 @@ class UpgradeTest extends ClusterFixture {
         "9980c942/archive, 3, false",
         "9980c942/archive, 1, true",
         "9980c942/complete-merge, 3, false",
-        "9980c942/pending-merge, 2, true"
+        "9980c942/pending-merge, 2, true",
+        "2c594c4d/aggregates, 3, true",
+        "2c594c4d/sharing, 4, true",
+        "2c594c4d/input-rules, 2, false",
+        "2c594c4d/partitioned, 3, false",
+        "2c594c4d/plan-changes, 5, false",
+        "2c594c4d/joins, 3, false",
+        "2c594c4d/joins, 4, true",
+        "2c594c4d/archive, 3, false",
+        "2c594c4d/archive, 1, true",
+        "2c594c4d/complete-merge, 3, false",
+        "2c594c4d/pending-merge, 2, true"
     })
     void continuesWithTheOutputOfTheRelease(String name, int taskCount, boolean restartsAgain) throws IOException {
         ReleaseFixture fixture = restoreFixture(name);
@@ -116,7 +127,13 @@ class UpgradeTest extends ClusterFixture {
                 "9980c942/plan-changes",
                 "9980c942/joins",
                 "9980c942/archive",
-                "9980c942/complete-merge"
+                "9980c942/complete-merge",
+                "2c594c4d/sharing",
+                "2c594c4d/partitioned",
+                "2c594c4d/plan-changes",
+                "2c594c4d/joins",
+                "2c594c4d/archive",
+                "2c594c4d/complete-merge"
             })
     void preservesEveryStoredField(String name) throws IOException {
         restoreFixture(name);
