@@ -1,0 +1,184 @@
+package io.bullpen.runtime.tile;
+
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BatchScope;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.RowMask;
+import io.bullpen.runtime.Runs;
+import io.bullpen.runtime.state.KeyTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of a scope's batch, which are the longest ranges of adjacent rows with equal keys, and the IDs of those keys. Each
+ * result is computed once per batch for all consumers, and is read-only and valid until the batch ends.
+ *
+ * <p>It is correct for any batch. In a tile, the runs of the sort key are as long as possible, and so are those of any key that
+ * the sort key determines. One key can have several runs, and can continue in the next batch.
+ */
+public final class TileRuns {
+    private final BatchScope scope;
+    private final BoundColumns keyColumns;
+    private final Supplier<Bounds> bounds;
+    private final Supplier<Vector[]> runKeys;
+    private final Supplier<int[]> runIdBuffer;
+    private final Supplier<int[]> rowIdBuffer;
+    private final Supplier<IdSources> idSources;
+
+    private static final class Bounds {
+        final long[] firstRows = new long[RowMask.countWords(Vector.BATCH_CAPACITY)];
+        final int[] starts = new int[Vector.BATCH_CAPACITY + 1];
+        int count;
+    }
+
+    /** The tables to which the contents of the ID buffers refer in the current batch. */
+    private static final class IdSources {
+        @Nullable
+        KeyTable runTable;
+
+        @Nullable
+        KeyTable rowTable;
+    }
+
+    private TileRuns(BatchScope scope, List<? extends Expression> keys) {
+        this.scope = scope;
+        keyColumns = new BoundColumns(keys, scope);
+        Supplier<Bounds> boundBuffer = scope.getBorrower().bindBuffer(Bounds.class, Bounds::new);
+        bounds = scope.cachePerBatch(() -> findBounds(boundBuffer.get()));
+        List<Supplier<Vector>> keyBuffers = keys.stream()
+                .map(key -> scope.getBorrower().bindVector(key.type()))
+                .toList();
+        Vector[] gathered = new Vector[keys.size()];
+        runKeys = scope.cachePerBatch(() -> gatherRunKeys(keyBuffers, gathered));
+        runIdBuffer = scope.getBorrower().bindIndexArray();
+        rowIdBuffer = scope.getBorrower().bindIndexArray();
+        idSources = scope.cachePerBatch(IdSources::new);
+    }
+
+    /** Returns the one instance of {@code scope} for {@code keys}. Without keys, a batch is one run. */
+    public static TileRuns shareIn(BatchScope scope, List<? extends Expression> keys) {
+        return scope.share(List.of(TileRuns.class, keys), () -> new TileRuns(scope, keys));
+    }
+
+    public int readRunCount() {
+        return bounds.get().count;
+    }
+
+    /** Returns true if a loop per run is faster than one loop over all rows. See {@link Runs}. */
+    public boolean hasLongRuns() {
+        return Runs.areLong(readRunCount(), scope.getRowCount());
+    }
+
+    /** Returns the first row of each run, followed by the row count. */
+    public int[] readStarts() {
+        return bounds.get().starts;
+    }
+
+    /** Returns the first row of each run, in the layout of {@link RowMask}. */
+    public long[] readFirstRows() {
+        return bounds.get().firstRows;
+    }
+
+    /** Returns the key columns with one row per run. */
+    public Vector[] readRunKeys() {
+        return runKeys.get();
+    }
+
+    /** Returns the ID of each run's key in {@code table}, and adds new keys. A call with another table overwrites the array. */
+    public int[] readRunKeyIds(KeyTable table) {
+        IdSources sources = idSources.get();
+        if (!table.equals(sources.runTable)) {
+            table.internKeys(readRunKeys(), readRunCount(), runIdBuffer.get());
+            sources.runTable = table;
+        }
+        return runIdBuffer.get();
+    }
+
+    /** Is {@link #readRunKeyIds} with one element per row. */
+    public int[] readRowKeyIds(KeyTable table) {
+        IdSources sources = idSources.get();
+        if (!table.equals(sources.rowTable)) {
+            expandToRows(readRunKeyIds(table), rowIdBuffer.get());
+            sources.rowTable = table;
+        }
+        return rowIdBuffer.get();
+    }
+
+    /** Writes the element of each run in {@code runValues} to the elements of its rows in {@code rowValues}. */
+    public void expandToRows(int[] runValues, int[] rowValues) {
+        Bounds runs = bounds.get();
+        if (hasLongRuns()) {
+            for (int run = 0; run < runs.count; run++) {
+                Arrays.fill(rowValues, runs.starts[run], runs.starts[run + 1], runValues[run]);
+            }
+            return;
+        }
+        int rowCount = scope.getRowCount();
+        for (int row = 0, run = -1; row < rowCount; row++) {
+            run += (int) (runs.firstRows[row >> 6] >>> row) & 1;
+            rowValues[row] = runValues[run];
+        }
+    }
+
+    private Vector[] gatherRunKeys(List<Supplier<Vector>> buffers, Vector[] gathered) {
+        Vector[] columns = keyColumns.readVectors();
+        for (int index = 0; index < gathered.length; index++) {
+            gathered[index] = buffers.get(index).get();
+            gathered[index].gather(columns[index], readStarts(), readRunCount());
+        }
+        return gathered;
+    }
+
+    private Bounds findBounds(Bounds target) {
+        int rowCount = scope.getRowCount();
+        int wordCount = RowMask.countWords(rowCount);
+        Arrays.fill(target.firstRows, 0, wordCount, 0);
+        target.firstRows[0] = 1;
+        for (Vector column : keyColumns.readVectors()) {
+            if (column.isPlain()) {
+                flagWordChanges(column.getWords(), rowCount, target.firstRows);
+            } else {
+                flagValueChanges(column, rowCount, target.firstRows);
+            }
+        }
+        int count = 0;
+        for (int word = 0; word < wordCount; word++) {
+            for (long bits = target.firstRows[word]; bits != 0; bits &= bits - 1) {
+                target.starts[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        target.starts[count] = rowCount;
+        target.count = count;
+        return target;
+    }
+
+    /** Sets the bit of each row whose word differs from that of its predecessor. */
+    private static void flagWordChanges(long[] words, int rowCount, long[] flags) {
+        for (int start = 1; start < rowCount; ) {
+            int end = Math.min((start | 63) + 1, rowCount);
+            if (Runs.findRunEnd(words, start - 1, end) < end) {
+                long bits = 0;
+                for (int row = start; row < end; row++) {
+                    long difference = words[row] ^ words[row - 1];
+                    bits |= ((difference | -difference) >>> 63) << row;
+                }
+                flags[start >> 6] |= bits;
+            }
+            start = end;
+        }
+    }
+
+    /** Is {@link #flagWordChanges} for a column with marks or high words. Rows with the same mark are equal. */
+    private static void flagValueChanges(Vector column, int rowCount, long[] flags) {
+        long[] words = column.getWords();
+        for (int row = 1; row < rowCount; row++) {
+            byte mark = column.getMark(row);
+            long difference = (words[row] ^ words[row - 1]) | (column.getHighWord(row) ^ column.getHighWord(row - 1));
+            difference = (mark == Vector.PRESENT ? difference : 0) | (mark ^ column.getMark(row - 1));
+            flags[row >> 6] |= ((difference | -difference) >>> 63) << row;
+        }
+    }
+}
