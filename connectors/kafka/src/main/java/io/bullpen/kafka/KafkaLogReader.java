@@ -315,9 +315,6 @@ final class KafkaLogReader implements LogReader {
                     fetch.describeOffset() + " is missing: retention, deletion or truncation removed it",
                     null);
         }
-        if (error != Errors.NONE) {
-            throw LogErrors.createTopicError(
-                    error, fetch.partition().topic(), fetch.describeOffset() + ": " + error.message());
-        }
+        LogErrors.checkReadError(response.errorCode(), fetch.partition().topic(), fetch::describeOffset);
     }
 }

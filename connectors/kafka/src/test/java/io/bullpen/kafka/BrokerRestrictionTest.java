@@ -136,6 +136,34 @@ public class BrokerRestrictionTest {
     }
 
     @Test
+    void writesAndFencesWithinALowTransactionTimeout(@TempDir Path directory) {
+        try (BrokerCluster limited = startWithTransactionTimeout(directory, 20_000)) {
+            LogPartition partition = limited.createPartition("results");
+            LogWriter first = limited.log.openWriter("writer").join();
+            first.commit(List.of(encodeValues(partition, List.of("first")))).join();
+            first.append(List.of(encodeValues(partition, List.of("aborted")))).join();
+
+            limited.log.fenceWriters(List.of("writer"), List.of("results")).join();
+
+            assertFails(first.commit(List.of()), Reason.FENCED, "writer");
+            limited.log.openWriter("writer").join().commit(List.of(encodeValues(partition, List.of("second")))).join();
+            assertThat(limited.readValues(partition)).containsExactly("first", "second");
+        }
+    }
+
+    @Test
+    void namesATransactionTimeoutThatIsTooLow(@TempDir Path directory) {
+        try (BrokerCluster limited = startWithTransactionTimeout(directory, 1000)) {
+            assertFails(limited.log.openWriter("writer"), Reason.REFUSED, "transaction.max.timeout.ms to at least 5000");
+        }
+    }
+
+    private static BrokerCluster startWithTransactionTimeout(Path directory, int maxMillis) {
+        return new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1).getFirst()
+                .withProperties(Map.of("transaction.max.timeout.ms", Integer.toString(maxMillis)))));
+    }
+
+    @Test
     void neverChangesARequestedRetention() {
         assertFails(
                 cluster.log.createTopic("brief", 1, Map.of("retention.ms", "1")),

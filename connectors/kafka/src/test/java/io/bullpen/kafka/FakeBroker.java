@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import java.util.Map;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -22,7 +23,15 @@ final class FakeBroker implements AutoCloseable {
     private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Function<ApiKeys, ApiMessage> responder;
 
+    private final Map<ApiKeys, Integer> maxVersions;
+
     FakeBroker(Function<ApiKeys, ApiMessage> responder) throws IOException {
+        this(responder, Map.of());
+    }
+
+    /** Offers the requests in {@code maxVersions} only up to that version. */
+    FakeBroker(Function<ApiKeys, ApiMessage> responder, Map<ApiKeys, Integer> maxVersions) throws IOException {
+        this.maxVersions = maxVersions;
         this.responder = responder;
         Thread.startVirtualThread(this::serveNextClient);
     }
@@ -53,9 +62,10 @@ final class FakeBroker implements AutoCloseable {
     }
 
     private ByteBuffer encodeResponse(RequestHeader request) {
+        var versions = ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false);
+        maxVersions.forEach((key, version) -> versions.find(key.id).setMaxVersion(version.shortValue()));
         ApiMessage body = request.apiKey() == ApiKeys.API_VERSIONS
-                ? new ApiVersionsResponseData()
-                        .setApiKeys(ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false))
+                ? new ApiVersionsResponseData().setApiKeys(versions)
                 : responder.apply(request.apiKey());
         ResponseHeader header = request.toResponseHeader();
         return RequestUtils.serialize(header.data(), header.headerVersion(), body, request.apiVersion());

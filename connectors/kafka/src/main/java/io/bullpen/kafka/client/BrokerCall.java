@@ -48,7 +48,7 @@ public final class BrokerCall {
         return request;
     }
 
-    boolean hasResponse() {
+    public boolean hasResponse() {
         return response != null;
     }
 

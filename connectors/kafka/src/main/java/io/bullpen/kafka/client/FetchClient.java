@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ public final class FetchClient {
 
     private static final int SMALL_RESPONSE_BYTES = 16 << 10;
     private static final int PAUSE_MILLIS = 250;
+
+    private static final int MAX_REPETITION_COUNT = 20;
+    private static final int REPETITION_DELAY_MILLIS = 25;
 
     private static final int REFUSAL_MEMORY_MILLIS = 30_000;
 
@@ -91,7 +95,7 @@ public final class FetchClient {
             // The client delays a request until the throttle time of its connection has passed.
             session.callEachBroker(pending, this::buildRequest, FetchResponse.class)
                     .forEach((broker, response) -> {
-                        response.error().maybeThrow();
+                        checkResponse(response);
                         if (response.throttleTimeMs() == 0
                                 || !response.data().responses().isEmpty()) {
                             pending.remove(broker);
@@ -102,6 +106,7 @@ public final class FetchClient {
                 onRefusal();
             }
         }
+        repeatFailedPartitions(requests, answers);
         maxResponseBytes = Math.min(2 * maxResponseBytes, Integer.MAX_VALUE);
         limitTransferTime(
                 answers.values().stream().mapToLong(FetchResponse::recordsSize).sum() / Math.max(1, requests.size()),
@@ -142,7 +147,7 @@ public final class FetchClient {
         idsByPartition.forEach((partition, id) -> {
             PartitionData answer = Objects.requireNonNull(answers.get(id));
             if (answer.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
-                LogErrors.checkTopicError(answer.errorCode(), partition.topic());
+                LogErrors.checkReadError(answer.errorCode(), partition.topic(), partition::toString);
             }
             Records records = FetchResponse.recordsOrFail(answer);
             if (records.batches().iterator().hasNext()) {
@@ -156,6 +161,39 @@ public final class FetchClient {
                     "offset %d of %s is not readable".formatted(first.getValue(), first.getKey()));
         }
         return recordsByPartition;
+    }
+
+    /**
+     * A broker fails the partitions that exceed its queue of reads from tiered storage. Repeating the whole request could
+     * fail others every time, so only those are repeated. The errors that remain are the caller's.
+     */
+    private void repeatFailedPartitions(Map<Node, FetchRequestData> requests, Map<PartitionId, PartitionData> answers) {
+        for (int attempt = 0; attempt < MAX_REPETITION_COUNT && answers.values().stream().anyMatch(FetchClient::hasServerError); attempt++) {
+            Map<Node, FetchRequestData> repeated = new LinkedHashMap<>();
+            requests.forEach((broker, request) -> {
+                FetchRequestData failed = request.duplicate().setMaxWaitMs(0);
+                failed.topics().forEach(topic -> topic.partitions().removeIf(partition ->
+                        !hasServerError(answers.get(new PartitionId(topic.topicId(), partition.partition())))));
+                failed.topics().removeIf(topic -> topic.partitions().isEmpty());
+                if (!failed.topics().isEmpty()) {
+                    repeated.put(broker, failed);
+                }
+            });
+            MonotonicTime.INSTANCE.sleep(REPETITION_DELAY_MILLIS);
+            session.callEachBroker(repeated, this::buildRequest, FetchResponse.class).values().forEach(response -> collectAnswers(response, answers));
+        }
+    }
+
+    private static boolean hasServerError(@Nullable PartitionData answer) {
+        return answer != null && answer.errorCode() == Errors.UNKNOWN_SERVER_ERROR.code();
+    }
+
+    /** As for Kafka's consumer, an unknown server error of the whole response can be retried. */
+    private static void checkResponse(FetchResponse response) {
+        if (response.error() == Errors.UNKNOWN_SERVER_ERROR) {
+            throw Errors.KAFKA_STORAGE_ERROR.exception(response.error().message());
+        }
+        response.error().maybeThrow();
     }
 
     private void limitTransferTime(long responseBytes, long durationMillis) {
@@ -201,7 +239,7 @@ public final class FetchClient {
             if (topic.topicId().equals(Uuid.ZERO_UUID)) {
                 throw new LogException(
                         LogException.Reason.REFUSED,
-                        "the broker does not fetch by topic ID; use Kafka 3.1 or later",
+                        "a broker lacks version 13 of the request Fetch, which names topics by ID; Apache Kafka has it from 3.1 on, and a Kafka-compatible broker without it is not supported",
                         null);
             }
             topic.partitions()

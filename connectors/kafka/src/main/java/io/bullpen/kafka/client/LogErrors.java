@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import java.util.function.Supplier;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import java.util.concurrent.CompletionException;
@@ -39,6 +40,18 @@ public final class LogErrors {
         Errors error = Errors.forCode(errorCode);
         if (error != Errors.NONE) {
             throw createTopicError(error, topic, "topic \"%s\": %s".formatted(topic, error.message()));
+        }
+    }
+
+    /**
+     * Throws if a fetch or an offset lookup of {@code topic} has failed with {@code errorCode}. As for Kafka's consumer, an unknown
+     * server error can be retried, because it also reports a full queue of reads from tiered storage.
+     */
+    public static void checkReadError(short errorCode, String topic, Supplier<String> subject) {
+        Errors error = Errors.forCode(errorCode);
+        if (error != Errors.NONE) {
+            String message = subject.get() + ": " + error.message();
+            throw createTopicError(error == Errors.UNKNOWN_SERVER_ERROR ? Errors.KAFKA_STORAGE_ERROR : error, topic, message);
         }
     }
 

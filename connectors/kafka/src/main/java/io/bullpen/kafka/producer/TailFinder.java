@@ -75,7 +75,7 @@ final class TailFinder {
         return readTailsFrom(
                 status,
                 written,
-                status.isFromFencer() ? minMillis - TransactionCoordinatorClient.RAISED_TIMEOUT_MILLIS : minMillis);
+                status.isFromFencer() ? minMillis - TransactionTimeouts.RAISED_MILLIS : minMillis);
     }
 
     /** Returns the partitions that were omitted. A new leader reports no end offset while it has too few replicas. */

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.producer;
 
+import java.util.function.Function;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
@@ -47,12 +48,6 @@ import org.jspecify.annotations.Nullable;
  * after each commit.
  */
 public final class TransactionCoordinatorClient {
-    /** Recovery fences a failed writer and does not wait for this, so it can be long enough for a slow commit. */
-    private static final int TRANSACTION_TIMEOUT_MILLIS = 60_000;
-
-    /** Kafka's default {@code transaction.max.timeout.ms}. */
-    static final int RAISED_TIMEOUT_MILLIS = 900_000;
-
     /**
      * The last epoch in which a transaction begins. Before Kafka 4.3, a transaction that exhausts the epochs can block
      * its transactional ID forever (KAFKA-20090, KAFKA-20310). An abort takes up to two epochs.
@@ -65,8 +60,8 @@ public final class TransactionCoordinatorClient {
     private final BrokerSession session;
     private final @Nullable String transactionalId;
     private @Nullable Node coordinator;
-    private int transactionTimeoutMillis = TRANSACTION_TIMEOUT_MILLIS;
-    private int raisedTimeoutMillis = RAISED_TIMEOUT_MILLIS;
+    private int transactionTimeoutMillis = TransactionTimeouts.DEFAULT_MILLIS;
+    private boolean hasRaisedTimeout;
 
     public TransactionCoordinatorClient(BrokerSession session, @Nullable String transactionalId) {
         this.session = session;
@@ -76,7 +71,7 @@ public final class TransactionCoordinatorClient {
     static InitProducerIdRequest.Builder buildInitRequest(@Nullable String transactionalId) {
         return new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
-                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MILLIS));
+                .setTransactionTimeoutMs(TransactionTimeouts.DEFAULT_MILLIS));
     }
 
     /**
@@ -109,7 +104,9 @@ public final class TransactionCoordinatorClient {
         if (transactionalId != null && !session.getClient().supportsVersion(ApiKeys.ADD_PARTITIONS_TO_TXN, 4)) {
             throw new LogException(
                     Reason.REFUSED,
-                    "the brokers do not verify transactional writes, which exactly-once output needs; use Kafka 3.6 or later",
+                    "a broker lacks version 4 of the request AddPartitionsToTxn, so it does not verify transactional writes as"
+                            + " exactly-once output needs; Apache Kafka has it from 3.6 on, and a Kafka-compatible broker"
+                            + " without it is not supported",
                     null);
         }
         return skipLastEpochs(producer);
@@ -162,17 +159,11 @@ public final class TransactionCoordinatorClient {
      * process. It could otherwise time out, and so would its repetition after the recovery.
      */
     public ProducerIdentity adaptTimeout(ProducerIdentity producer, boolean hasSeveralParts) {
-        while (raisedTimeoutMillis > transactionTimeoutMillis
-                && (hasSeveralParts || session.getClient().hasWriteQuota())) {
-            try {
-                ProducerIdentity next = incrementEpoch(producer, raisedTimeoutMillis);
-                transactionTimeoutMillis = raisedTimeoutMillis;
-                return skipLastEpochs(next);
-            } catch (InvalidTxnTimeoutException _) {
-                raisedTimeoutMillis /= 2;
-            }
+        if (hasRaisedTimeout || !(hasSeveralParts || session.getClient().hasWriteQuota())) {
+            return producer;
         }
-        return producer;
+        hasRaisedTimeout = true;
+        return skipLastEpochs(incrementEpoch(producer, TransactionTimeouts.RAISED_MILLIS));
     }
 
     /**
@@ -199,7 +190,13 @@ public final class TransactionCoordinatorClient {
     }
 
     private ProducerIdentity requestIdentity(InitProducerIdRequest.Builder request) {
-        var response = callCoordinator(request, InitProducerIdResponse.class).data();
+        var response = callCoordinator(broker -> TransactionTimeouts.executeCalls(session, List.of(new TransactionTimeouts.InitCall(broker, request)))
+                        .getFirst()
+                        .getResponse(InitProducerIdResponse.class))
+                .data();
+        if (TransactionTimeouts.getFlag(request.data.transactionTimeoutMs()) == 0) {
+            transactionTimeoutMillis = request.data.transactionTimeoutMs();
+        }
         return new ProducerIdentity(
                 transactionalId, response.producerId(), response.producerEpoch(), needsLegacyProtocol());
     }
@@ -211,13 +208,17 @@ public final class TransactionCoordinatorClient {
     }
 
     private <R extends AbstractResponse> R callCoordinator(AbstractRequest.Builder<?> request, Class<R> responseType) {
+        return callCoordinator(broker -> session.getClient().executeCall(broker, request, responseType));
+    }
+
+    private <R extends AbstractResponse> R callCoordinator(Function<Node, R> call) {
         AtomicInteger busyResponseCount = new AtomicInteger();
         return session.callWithRetries(() -> {
             boolean cached = coordinator != null;
             Node broker = coordinator == null ? findCoordinator() : coordinator;
             // Any other failure than a briefly busy transaction makes the next attempt look the coordinator up again.
             coordinator = null;
-            R response = session.getClient().executeCall(broker, request, responseType);
+            R response = call.apply(broker);
             if (cached && response.errorCounts().containsKey(Errors.INVALID_TXN_STATE)) {
                 // A deposed coordinator that is cut off from its successor has not seen the transaction begin.
                 throw Errors.NOT_COORDINATOR.exception();

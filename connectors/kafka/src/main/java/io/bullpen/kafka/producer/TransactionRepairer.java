@@ -174,8 +174,8 @@ final class TransactionRepairer {
                     selectHanging(states, isAborted.negate().and(state -> state.producerEpoch() <= status.epoch())),
                     missing,
                     expiredProducerId == null && !hasIncompleteCheck()
-                            ? TransactionStatus.REPAIR_TIMEOUT_MILLIS
-                            : TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
+                            ? TransactionTimeouts.REPAIR_MILLIS
+                            : TransactionTimeouts.UNCHECKED_MILLIS);
         }
     }
 

@@ -21,12 +21,6 @@ record TransactionStatus(
         Set<LogPartition> partitions,
         long startMillis,
         int timeoutMillis) {
-    /** No writer has this timeout. The coordinator stores it, so it shows a later fencer that a repair was interrupted. */
-    static final int REPAIR_TIMEOUT_MILLIS = 59_999;
-
-    /** Likewise shows that a fencer has erased the outcome of a transaction that it may not have seen. */
-    static final int UNCHECKED_TIMEOUT_MILLIS = 59_998;
-
     static TransactionStatus parseResponse(DescribeTransactionsResponseData.TransactionState response) {
         Set<LogPartition> partitions = response.topics().stream()
                 .flatMap(topic -> topic.partitions().stream().map(index -> new LogPartition(topic.topic(), index)))
@@ -55,7 +49,7 @@ record TransactionStatus(
                 TransactionState.EMPTY,
                 Set.of(),
                 /* startMillis= */ -1,
-                UNCHECKED_TIMEOUT_MILLIS);
+                TransactionTimeouts.UNCHECKED_MILLIS);
     }
 
     boolean hasEnded() {
@@ -75,7 +69,7 @@ record TransactionStatus(
     }
 
     boolean isRepair() {
-        return timeoutMillis == REPAIR_TIMEOUT_MILLIS;
+        return hasFlagOf(TransactionTimeouts.REPAIR_MILLIS);
     }
 
     /** Returns true if the transaction is aborted, and neither fencing nor a repair has completed since. */
@@ -85,11 +79,15 @@ record TransactionStatus(
 
     /** Returns true if only the log shows whether the last transaction was aborted. */
     boolean isUnchecked() {
-        return timeoutMillis == UNCHECKED_TIMEOUT_MILLIS;
+        return hasFlagOf(TransactionTimeouts.UNCHECKED_MILLIS);
     }
 
     /** Returns true if a fencer has replaced the start and the partitions of the writer's last transaction. */
     boolean isFromFencer() {
         return isRepair() || isUnchecked();
+    }
+
+    private boolean hasFlagOf(int flaggedMillis) {
+        return TransactionTimeouts.getFlag(timeoutMillis) == TransactionTimeouts.getFlag(flaggedMillis);
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.producer;
 
+import java.util.Iterator;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.WriterIdParser;
@@ -100,10 +101,9 @@ public final class WriterFencer {
         List<TransactionStatus> open =
                 statuses.stream().filter(TransactionStatus::isOpen).toList();
         repairer.prepareAborts(open);
-        session.getClient()
-                .executeCalls(statuses.stream()
+        var _ = TransactionTimeouts.executeCalls(session, statuses.stream()
                         .filter(status -> status.isOpen() || status.isCommitting())
-                        .map(status -> new BrokerCall(
+                        .map(status -> new TransactionTimeouts.InitCall(
                                 Objects.requireNonNull(coordinators.get(status.transactionalId())),
                                 TransactionCoordinatorClient.buildAbortRequest(status)))
                         .toList());
@@ -121,7 +121,7 @@ public final class WriterFencer {
         Map<String, InitProducerIdRequest.Builder> requests = new LinkedHashMap<>();
         for (String id : pendingIds) {
             InitProducerIdRequest.Builder request = TransactionCoordinatorClient.buildInitRequest(id);
-            request.data.setTransactionTimeoutMs(TransactionStatus.UNCHECKED_TIMEOUT_MILLIS);
+            request.data.setTransactionTimeoutMs(TransactionTimeouts.UNCHECKED_MILLIS);
             requests.put(id, request);
         }
         // The writer of an unchecked ID is fenced. Marking it again would make every other fencer repeat its check.
@@ -188,14 +188,14 @@ public final class WriterFencer {
             Map<String, Node> coordinatorsById,
             Map<String, InitProducerIdRequest.Builder> requestsById,
             BiConsumer<String, InitProducerIdResponseData> successListener) {
-        Map<String, BrokerCall> callsById = new LinkedHashMap<>();
+        List<TransactionTimeouts.InitCall> requests = new ArrayList<>();
         requestsById.forEach((id, request) ->
-                callsById.put(id, new BrokerCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
-        session.getClient().executeCalls(List.copyOf(callsById.values()));
+                requests.add(new TransactionTimeouts.InitCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
+        Iterator<BrokerCall> calls = TransactionTimeouts.executeCalls(session, requests).iterator();
         List<RuntimeException> failures = new ArrayList<>();
-        callsById.forEach((id, call) -> {
+        requestsById.keySet().forEach(id -> {
             try {
-                InitProducerIdResponse response = call.getResponse(InitProducerIdResponse.class);
+                InitProducerIdResponse response = calls.next().getResponse(InitProducerIdResponse.class);
                 response.error().maybeThrow();
                 successListener.accept(id, response.data());
             } catch (RetriableException e) {

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.topic;
 
+import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -154,7 +155,7 @@ public record OffsetLister(BrokerSession session, String topic) {
         for (BrokerCall call : calls) {
             for (var answer : call.getResponse(ListOffsetsResponse.class).topics()) {
                 for (var partition : answer.partitions()) {
-                    Errors.forCode(partition.errorCode()).maybeThrow();
+                    LogErrors.checkReadError(partition.errorCode(), answer.name(), () -> "partition %d of topic \"%s\"".formatted(partition.partitionIndex(), answer.name()));
                     offsets.put(new LogPartition(answer.name(), partition.partitionIndex()), partition.offset());
                 }
             }
