@@ -159,7 +159,10 @@ public final class EpochUnit {
     }
 
     private InvalidRecordException createRangeError(Object epoch) {
+        String correction = type.isDate()
+                ? "a number in a DATE counts days, so write it like 2027-01-08 or declare a TIMESTAMP"
+                : "check 'timestamp-unit'";
         return new InvalidRecordException(
-                "epoch %s is outside the years 1678 to 2261 for %s; check 'timestamp-unit'".formatted(epoch, type));
+                "epoch %s is outside the years 1678 to 2261 for %s; %s".formatted(epoch, type, correction));
     }
 }

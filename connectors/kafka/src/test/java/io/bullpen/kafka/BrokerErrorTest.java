@@ -36,7 +36,8 @@ class BrokerErrorTest {
 
     private final AtomicInteger remainingErrorCount = new AtomicInteger();
     private final FakeBroker broker = new FakeBroker(this::buildResponse, Map.of(ApiKeys.ADD_PARTITIONS_TO_TXN, 3));
-    private final KafkaLogService log = new KafkaLogService("127.0.0.1:" + broker.getPort(), Map.of(), RetryPolicy.DEFAULT);
+    private final KafkaLogService log =
+            new KafkaLogService("127.0.0.1:" + broker.getPort(), Map.of(), RetryPolicy.DEFAULT);
 
     BrokerErrorTest() throws IOException {}
 
@@ -52,7 +53,8 @@ class BrokerErrorTest {
         remainingErrorCount.set(errorCount);
 
         try (LogReader reader = log.openReader()) {
-            assertThat(reader.fetch(List.of(new PartitionFetch(PARTITION, null, 0, 1024)), 0).join())
+            assertThat(reader.fetch(List.of(new PartitionFetch(PARTITION, null, 0, 1024)), 0)
+                            .join())
                     .extracting(FetchedRecords::endOffset)
                     .containsExactly(END_OFFSET);
         }
@@ -62,12 +64,15 @@ class BrokerErrorTest {
     void retriesAnOffsetLookupAfterUnknownServerErrors() {
         remainingErrorCount.set(3);
 
-        assertThat(log.listOffsets(PARTITION.topic()).join()).extracting(OffsetRange::end).containsExactly(END_OFFSET);
+        assertThat(log.listOffsets(PARTITION.topic()).join())
+                .extracting(OffsetRange::end)
+                .containsExactly(END_OFFSET);
     }
 
     @Test
     void namesTheRequestVersionThatTheBrokerLacks() {
-        assertFails(log.openWriter("writer"), LogException.Reason.REFUSED, "version 4 of the request AddPartitionsToTxn");
+        assertFails(
+                log.openWriter("writer"), LogException.Reason.REFUSED, "version 4 of the request AddPartitionsToTxn");
     }
 
     private short takeErrorCode() {
@@ -77,17 +82,27 @@ class BrokerErrorTest {
     private ApiMessage buildResponse(ApiKeys request) {
         return switch (request) {
             case METADATA -> buildMetadata();
-            case FIND_COORDINATOR -> new FindCoordinatorResponseData().setCoordinators(List.of(
-                    new FindCoordinatorResponseData.Coordinator().setKey("writer").setHost("127.0.0.1").setPort(broker.getPort())));
+            case FIND_COORDINATOR ->
+                new FindCoordinatorResponseData()
+                        .setCoordinators(List.of(new FindCoordinatorResponseData.Coordinator()
+                                .setKey("writer")
+                                .setHost("127.0.0.1")
+                                .setPort(broker.getPort())));
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData();
             case LIST_OFFSETS -> {
                 var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(PARTITION.topic());
-                topic.partitions().add(new ListOffsetsResponseData.ListOffsetsPartitionResponse().setOffset(END_OFFSET).setErrorCode(takeErrorCode()));
+                topic.partitions()
+                        .add(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+                                .setOffset(END_OFFSET)
+                                .setErrorCode(takeErrorCode()));
                 yield new ListOffsetsResponseData().setTopics(List.of(topic));
             }
             case FETCH -> {
                 var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(TOPIC_ID);
-                topic.partitions().add(new FetchResponseData.PartitionData().setHighWatermark(END_OFFSET).setErrorCode(takeErrorCode()));
+                topic.partitions()
+                        .add(new FetchResponseData.PartitionData()
+                                .setHighWatermark(END_OFFSET)
+                                .setErrorCode(takeErrorCode()));
                 yield new FetchResponseData().setResponses(List.of(topic));
             }
             default -> throw new IllegalArgumentException("unexpected request " + request);
@@ -96,9 +111,17 @@ class BrokerErrorTest {
 
     private MetadataResponseData buildMetadata() {
         MetadataResponseData metadata = new MetadataResponseData();
-        metadata.brokers().add(new MetadataResponseData.MetadataResponseBroker().setHost("127.0.0.1").setPort(broker.getPort()));
-        var topic = new MetadataResponseData.MetadataResponseTopic().setName(PARTITION.topic()).setTopicId(TOPIC_ID);
-        topic.partitions().add(new MetadataResponseData.MetadataResponsePartition().setLeaderEpoch(0).setReplicaNodes(List.of(0)));
+        metadata.brokers()
+                .add(new MetadataResponseData.MetadataResponseBroker()
+                        .setHost("127.0.0.1")
+                        .setPort(broker.getPort()));
+        var topic = new MetadataResponseData.MetadataResponseTopic()
+                .setName(PARTITION.topic())
+                .setTopicId(TOPIC_ID);
+        topic.partitions()
+                .add(new MetadataResponseData.MetadataResponsePartition()
+                        .setLeaderEpoch(0)
+                        .setReplicaNodes(List.of(0)));
         metadata.topics().add(topic);
         return metadata;
     }

@@ -146,7 +146,11 @@ public class BrokerRestrictionTest {
             limited.log.fenceWriters(List.of("writer"), List.of("results")).join();
 
             assertFails(first.commit(List.of()), Reason.FENCED, "writer");
-            limited.log.openWriter("writer").join().commit(List.of(encodeValues(partition, List.of("second")))).join();
+            limited.log
+                    .openWriter("writer")
+                    .join()
+                    .commit(List.of(encodeValues(partition, List.of("second"))))
+                    .join();
             assertThat(limited.readValues(partition)).containsExactly("first", "second");
         }
     }
@@ -154,12 +158,14 @@ public class BrokerRestrictionTest {
     @Test
     void namesATransactionTimeoutThatIsTooLow(@TempDir Path directory) {
         try (BrokerCluster limited = startWithTransactionTimeout(directory, 1000)) {
-            assertFails(limited.log.openWriter("writer"), Reason.REFUSED, "transaction.max.timeout.ms to at least 5000");
+            assertFails(
+                    limited.log.openWriter("writer"), Reason.REFUSED, "transaction.max.timeout.ms to at least 5000");
         }
     }
 
     private static BrokerCluster startWithTransactionTimeout(Path directory, int maxMillis) {
-        return new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1).getFirst()
+        return new BrokerCluster(List.of(BrokerSettings.forLoopback(directory, 1)
+                .getFirst()
                 .withProperties(Map.of("transaction.max.timeout.ms", Integer.toString(maxMillis)))));
     }
 

@@ -26,6 +26,7 @@ public final class TimeFunctions {
     private static final long MINUTE_NANOS = 60 * SECOND_NANOS;
     private static final long HOUR_NANOS = 60 * MINUTE_NANOS;
     private static final long DAY_NANOS = 24 * HOUR_NANOS;
+    private static final int EPOCH_SECOND_DIGITS = 10;
 
     public static final List<String> EXTRACT_UNITS =
             List.of("YEAR", "QUARTER", "MONTH", "DAY", "DOY", "ISODOW", "HOUR", "MINUTE", "SECOND", "EPOCH");
@@ -37,6 +38,17 @@ public final class TimeFunctions {
             .withResultType(SqlType.BIGINT)
             .withoutFailures()
             .buildWithKernel(call -> createExtract(call.getArgument(0).getText()));
+
+    /** Yields the seconds since 1970, with every digit of the timestamp. The unit EPOCH of {@link #EXTRACT} serves stored plans. */
+    public static final FunctionDefinition EPOCH_SECONDS = defineFunction()
+            .withParameters(TIMESTAMP)
+            .withResultType(arguments -> {
+                int scale = Math.max(0, arguments.getFirst().type().precision());
+                return SqlType.ofDecimal(EPOCH_SECOND_DIGITS + scale, scale);
+            })
+            .withoutFailures()
+            .buildWithKernel(call -> createEpochSeconds(
+                    SECOND_NANOS / Decimals.getPowerOfTen(call.type().scale())));
 
     public static final FunctionDefinition DATE_TRUNC = defineFunction("DATE_TRUNC")
             .withParameters(new Parameter.Keyword(TRUNCATION_UNITS), TIMESTAMP)
@@ -79,6 +91,13 @@ public final class TimeFunctions {
 
     private static StrictKernel createEpochConversion(long unitNanos) {
         return (arguments, row, result) -> storeProduct(arguments[0].getWords()[row], unitNanos, result, row);
+    }
+
+    private static StrictKernel createEpochSeconds(long unitNanos) {
+        return (arguments, row, result) -> {
+            long unitCount = Math.floorDiv(getNanos(arguments, row), unitNanos);
+            result.setWide(row, unitCount >> 63, unitCount);
+        };
     }
 
     private static StrictKernel createExtract(String unit) {

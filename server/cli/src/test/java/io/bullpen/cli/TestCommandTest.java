@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TestCommandTest {
@@ -63,6 +65,81 @@ class TestCommandTest {
                 .assertFailure("line 5: rejected", "price", "--allow-rejected");
         compareTotals(TRADES.replace("price", "prize"), TOTALS)
                 .assertFailure("unknown field \"prize\" and lacks \"price\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DATE           | 46398                    | invalid timestamp
+            DATE           | 2027-01-11               | 2027-01-11
+            TIMESTAMP(3)   | 46398.5                  | invalid timestamp
+            TIMESTAMP(3)   | 1799418601000            | invalid timestamp
+            TIMESTAMP(3)   | 2027-01-08T14:30:01.5+01 | 2027-01-08 13:30:01.5
+            INT            | +007                     | 7
+            INT            | 1.000                    | may separate thousands
+            BIGINT         | 1.5                      | does not fit
+            DECIMAL(9, 2)  | ' .125 '                 | 0.13
+            DOUBLE         | 1.5E+10                  | 1.5E10
+            DOUBLE         | NaN                      | invalid number
+            BOOLEAN        | maybe                    | invalid BOOLEAN
+            """)
+    void readsAValueOfAStreamAsCopyDoes(String type, String field, String expectedText) throws IOException {
+        String sql = writeFile("values.sql", """
+                CREATE TABLE events (id INT, v %1$s, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = 't', 'format' = 'json');
+                CREATE TABLE copied (id INT PRIMARY KEY, v %1$s);
+                CREATE QUERY streamed AS SELECT v FROM events;
+                CREATE QUERY joined AS SELECT c.v FROM events e JOIN copied c ON e.id = c.id;
+                """.formatted(type)).toString();
+        String row = "id,v,ts\n1,%s,2027-01-08 14:30:01\n";
+        String valueFile = writeFile("value.csv", row.formatted(field)).toString();
+        String nullFile = writeFile("null.csv", row.formatted("")).toString();
+
+        CommandResult streamed =
+                runTest(sql, "--input=events=" + valueFile, "--save=streamed=" + directory.resolve("a.csv"));
+        CommandResult copied = runTest(
+                sql,
+                "--input=events=" + nullFile,
+                "--input=copied=" + valueFile,
+                "--save=joined=" + directory.resolve("b.csv"));
+
+        assertThat(streamed.exitCode()).isEqualTo(copied.exitCode());
+        assertThat(List.of(streamed, copied))
+                .allSatisfy(result -> assertThat(result.exitCode() == 0 ? result.output() : result.errors())
+                        .contains(expectedText));
+    }
+
+    @Test
+    void namesTheUnitOfANumberInADate() throws IOException {
+        String sql = writeFile("dates.sql", """
+                CREATE TABLE events (settle_date DATE, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = 't', 'format' = 'json');
+                CREATE QUERY dates AS SELECT settle_date FROM events;
+                """).toString();
+        Path input = writeFile("dates.jsonl", "{\"settle_date\": 1799625600000, \"ts\": 1799418601000}");
+
+        runTest(sql, "--input=events=" + input, "--save=dates=" + directory.resolve("dates.csv"))
+                .assertFailure("a number in a DATE counts days");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TIMESTAMP(3) | 2026-01-01 00:00:00.3         | EXTRACT(EPOCH FROM v)                    | 1767225600.300
+            TIMESTAMP(3) | 2026-01-01 00:00:00.3         | FLOOR(DATE_PART('epoch', v) / 0.2) * 0.2 | 1767225600.2
+            TIMESTAMP(9) | 2261-12-31 23:59:59.999999999 | EXTRACT(EPOCH FROM v)                    | 9214646399.999999999
+            TIMESTAMP(6) | 1969-12-31 23:59:59.75        | EXTRACT(EPOCH FROM v)                    | -0.250000
+            TIMESTAMP(0) | 1970-01-01 00:01:30           | EXTRACT(EPOCH FROM v) / 60               | 1.50000000000
+            DATE         | 1970-01-02                    | EXTRACT(EPOCH FROM v)                    | 86400
+            """)
+    void keepsTheFractionOfAnEpoch(String type, String field, String expression, String expectedText)
+            throws IOException {
+        String sql = writeFile("epochs.sql", """
+                CREATE TABLE events (v %s, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = 't', 'format' = 'json');
+                CREATE QUERY epochs AS SELECT %s AS seconds FROM events;
+                """.formatted(type, expression)).toString();
+        Path input = writeFile("events.csv", "v,ts\n%s,2027-01-08 14:30:01\n".formatted(field));
+        Path output = directory.resolve("epochs.csv");
+
+        runTest(sql, "--input=events=" + input, "--save=epochs=" + output).assertSuccess();
+
+        assertThat(Files.readAllLines(output)).last().isEqualTo('"' + expectedText + '"');
     }
 
     @Test

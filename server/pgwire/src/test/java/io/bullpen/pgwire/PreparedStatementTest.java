@@ -348,7 +348,8 @@ class PreparedStatementTest {
             ? < DATE_PART('second', ts)                       | numeric
             EXTRACT(EPOCH FROM ts) - i BETWEEN ? AND 20000000 | numeric
             EXTRACT(HOUR FROM ts) = ?                         | int8
-            EXTRACT(EPOCH FROM ts) / ? > 0                    | int8
+            EXTRACT(EPOCH FROM ts) / ? > 0                    | numeric
+            EXTRACT(SECOND FROM ts) / ? > 0                   | int8
             """)
     void describesABoundOnExtractedSecondsAsNumeric(String condition, String expectedType) throws SQLException {
         infersTheCommonTypeOfTheOtherOperands(condition, expectedType);

@@ -171,9 +171,11 @@ final class DerivedFunctions {
     }
 
     private static Expression buildExtract(String unit, Expression timestamp) {
-        return unit.equals("DOW")
-                ? callFunction("MOD", buildExtract("ISODOW", timestamp), Literals.ofInt(7))
-                : LibraryCalls.buildCall(ScalarFunction.EXTRACT, Literals.ofString(unit), timestamp);
+        return switch (unit) {
+            case "DOW" -> callFunction("MOD", buildExtract("ISODOW", timestamp), Literals.ofInt(7));
+            case "EPOCH" -> LibraryCalls.buildCall(ScalarFunction.EPOCH_SECONDS, timestamp);
+            default -> LibraryCalls.buildCall(ScalarFunction.EXTRACT, Literals.ofString(unit), timestamp);
+        };
     }
 
     private static Expression buildTimestampAddition(Arguments arguments) {

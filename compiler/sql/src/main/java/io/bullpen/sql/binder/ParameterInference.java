@@ -5,7 +5,6 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.CastTarget;
@@ -114,20 +113,24 @@ public final class ParameterInference {
         return Literals.ofString(WHOLE_NUMERIC.sample());
     }
 
-    /** Is {@link #resolveNumericPlaceholder} if {@code value} is compared with an integer {@code operand} of extracted seconds. */
+    /** Is {@link #resolveNumericPlaceholder} if {@code value} is compared with an {@code operand} of extracted seconds. */
     static Expression resolveSecondsBound(Expression value, Expression operand) {
         return CURRENT.isBound() && containsExtractedSeconds(operand)
-                ? resolveNumericPlaceholder(value, operand.type())
+                ? resolveNumericPlaceholder(value, SqlType.BIGINT)
                 : value;
     }
 
     private static boolean containsExtractedSeconds(Expression expression) {
-        if (!(expression instanceof Call call) || !call.type().isInteger()) {
+        if (!(expression instanceof Call call)) {
             return false;
         }
-        return call.function() == ScalarFunction.EXTRACT
-                ? Stream.of("EPOCH", "SECOND").map(Literals::ofString).anyMatch(call.arguments()::contains)
-                : call.arguments().stream().anyMatch(ParameterInference::containsExtractedSeconds);
+        return switch (call.function()) {
+            case EPOCH_SECONDS -> true;
+            case EXTRACT -> call.arguments().contains(Literals.ofString("SECOND"));
+            default ->
+                call.type().isInteger()
+                        && call.arguments().stream().anyMatch(ParameterInference::containsExtractedSeconds);
+        };
     }
 
     /** Binds {@code sql} again, so that a cast such as {@code $1::date} does not truncate the value of an earlier use. */

@@ -1,6 +1,5 @@
 package io.bullpen.kafka.client;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Timer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends fetch requests, and repeats those that a quota has refused. It belongs to the session's thread. */
 public final class FetchClient {
@@ -168,19 +168,25 @@ public final class FetchClient {
      * fail others every time, so only those are repeated. The errors that remain are the caller's.
      */
     private void repeatFailedPartitions(Map<Node, FetchRequestData> requests, Map<PartitionId, PartitionData> answers) {
-        for (int attempt = 0; attempt < MAX_REPETITION_COUNT && answers.values().stream().anyMatch(FetchClient::hasServerError); attempt++) {
+        for (int attempt = 0;
+                attempt < MAX_REPETITION_COUNT && answers.values().stream().anyMatch(FetchClient::hasServerError);
+                attempt++) {
             Map<Node, FetchRequestData> repeated = new LinkedHashMap<>();
             requests.forEach((broker, request) -> {
                 FetchRequestData failed = request.duplicate().setMaxWaitMs(0);
-                failed.topics().forEach(topic -> topic.partitions().removeIf(partition ->
-                        !hasServerError(answers.get(new PartitionId(topic.topicId(), partition.partition())))));
+                failed.topics()
+                        .forEach(topic -> topic.partitions()
+                                .removeIf(partition -> !hasServerError(
+                                        answers.get(new PartitionId(topic.topicId(), partition.partition())))));
                 failed.topics().removeIf(topic -> topic.partitions().isEmpty());
                 if (!failed.topics().isEmpty()) {
                     repeated.put(broker, failed);
                 }
             });
             MonotonicTime.INSTANCE.sleep(REPETITION_DELAY_MILLIS);
-            session.callEachBroker(repeated, this::buildRequest, FetchResponse.class).values().forEach(response -> collectAnswers(response, answers));
+            session.callEachBroker(repeated, this::buildRequest, FetchResponse.class)
+                    .values()
+                    .forEach(response -> collectAnswers(response, answers));
         }
     }
 

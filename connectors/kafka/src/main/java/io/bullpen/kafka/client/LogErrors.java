@@ -1,9 +1,9 @@
 package io.bullpen.kafka.client;
 
-import java.util.function.Supplier;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
@@ -51,7 +51,8 @@ public final class LogErrors {
         Errors error = Errors.forCode(errorCode);
         if (error != Errors.NONE) {
             String message = subject.get() + ": " + error.message();
-            throw createTopicError(error == Errors.UNKNOWN_SERVER_ERROR ? Errors.KAFKA_STORAGE_ERROR : error, topic, message);
+            throw createTopicError(
+                    error == Errors.UNKNOWN_SERVER_ERROR ? Errors.KAFKA_STORAGE_ERROR : error, topic, message);
         }
     }
 

@@ -73,9 +73,7 @@ final class TailFinder {
             }
         });
         return readTailsFrom(
-                status,
-                written,
-                status.isFromFencer() ? minMillis - TransactionTimeouts.RAISED_MILLIS : minMillis);
+                status, written, status.isFromFencer() ? minMillis - TransactionTimeouts.RAISED_MILLIS : minMillis);
     }
 
     /** Returns the partitions that were omitted. A new leader reports no end offset while it has too few replicas. */

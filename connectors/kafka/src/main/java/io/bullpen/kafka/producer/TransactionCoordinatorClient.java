@@ -1,6 +1,5 @@
 package io.bullpen.kafka.producer;
 
-import java.util.function.Function;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
 import io.bullpen.environment.log.LogPartition;
@@ -15,9 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -190,7 +189,8 @@ public final class TransactionCoordinatorClient {
     }
 
     private ProducerIdentity requestIdentity(InitProducerIdRequest.Builder request) {
-        var response = callCoordinator(broker -> TransactionTimeouts.executeCalls(session, List.of(new TransactionTimeouts.InitCall(broker, request)))
+        var response = callCoordinator(broker -> TransactionTimeouts.executeCalls(
+                                session, List.of(new TransactionTimeouts.InitCall(broker, request)))
                         .getFirst()
                         .getResponse(InitProducerIdResponse.class))
                 .data();

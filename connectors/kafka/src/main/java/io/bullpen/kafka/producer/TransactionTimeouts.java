@@ -52,7 +52,9 @@ final class TransactionTimeouts {
         session.getClient().executeCalls(calls);
         List<Integer> refusedIndexes = IntStream.range(0, calls.size())
                 .filter(index -> calls.get(index).hasResponse()
-                        && calls.get(index).getResponse(InitProducerIdResponse.class).error()
+                        && calls.get(index)
+                                        .getResponse(InitProducerIdResponse.class)
+                                        .error()
                                 == Errors.INVALID_TRANSACTION_TIMEOUT)
                 .boxed()
                 .toList();

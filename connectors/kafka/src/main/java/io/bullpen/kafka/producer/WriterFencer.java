@@ -1,6 +1,5 @@
 package io.bullpen.kafka.producer;
 
-import java.util.Iterator;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.WriterIdParser;
@@ -10,6 +9,7 @@ import io.bullpen.kafka.client.MonotonicTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,7 +101,9 @@ public final class WriterFencer {
         List<TransactionStatus> open =
                 statuses.stream().filter(TransactionStatus::isOpen).toList();
         repairer.prepareAborts(open);
-        var _ = TransactionTimeouts.executeCalls(session, statuses.stream()
+        var _ = TransactionTimeouts.executeCalls(
+                session,
+                statuses.stream()
                         .filter(status -> status.isOpen() || status.isCommitting())
                         .map(status -> new TransactionTimeouts.InitCall(
                                 Objects.requireNonNull(coordinators.get(status.transactionalId())),
@@ -189,9 +191,10 @@ public final class WriterFencer {
             Map<String, InitProducerIdRequest.Builder> requestsById,
             BiConsumer<String, InitProducerIdResponseData> successListener) {
         List<TransactionTimeouts.InitCall> requests = new ArrayList<>();
-        requestsById.forEach((id, request) ->
-                requests.add(new TransactionTimeouts.InitCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
-        Iterator<BrokerCall> calls = TransactionTimeouts.executeCalls(session, requests).iterator();
+        requestsById.forEach((id, request) -> requests.add(
+                new TransactionTimeouts.InitCall(Objects.requireNonNull(coordinatorsById.get(id)), request)));
+        Iterator<BrokerCall> calls =
+                TransactionTimeouts.executeCalls(session, requests).iterator();
         List<RuntimeException> failures = new ArrayList<>();
         requestsById.keySet().forEach(id -> {
             try {

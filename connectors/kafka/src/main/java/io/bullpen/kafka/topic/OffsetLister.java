@@ -1,11 +1,11 @@
 package io.bullpen.kafka.topic;
 
-import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.kafka.client.BrokerCall;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.LogErrors;
 import io.bullpen.kafka.client.PartitionLeader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +21,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
@@ -155,7 +154,10 @@ public record OffsetLister(BrokerSession session, String topic) {
         for (BrokerCall call : calls) {
             for (var answer : call.getResponse(ListOffsetsResponse.class).topics()) {
                 for (var partition : answer.partitions()) {
-                    LogErrors.checkReadError(partition.errorCode(), answer.name(), () -> "partition %d of topic \"%s\"".formatted(partition.partitionIndex(), answer.name()));
+                    LogErrors.checkReadError(
+                            partition.errorCode(),
+                            answer.name(),
+                            () -> "partition %d of topic \"%s\"".formatted(partition.partitionIndex(), answer.name()));
                     offsets.put(new LogPartition(answer.name(), partition.partitionIndex()), partition.offset());
                 }
             }

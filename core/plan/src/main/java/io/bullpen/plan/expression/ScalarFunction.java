@@ -143,6 +143,8 @@ public enum ScalarFunction {
     REGEXP_REPLACE(RegexFunctions.REGEXP_REPLACE),
     @Stored("EXTRACT")
     EXTRACT(TimeFunctions.EXTRACT),
+    @Stored("EPOCH_SECONDS")
+    EPOCH_SECONDS(TimeFunctions.EPOCH_SECONDS),
     @Stored("DATE_TRUNC")
     DATE_TRUNC(TimeFunctions.DATE_TRUNC),
     @Stored("FROM_UTC_TIMESTAMP")

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file as the only partition of a stream. Its records are decoded and classified like those of a JSON topic. */
@@ -58,11 +59,14 @@ public final class FileStream {
         watermark.setClock(0);
         stagedChunk = new RowChunk(table);
         emptyColumns = new ArrayList<>(table.listFieldColumns());
+        ObjLongConsumer<String> problems =
+                (problem, lineNumber) -> notices.accept("%s: line %d: %s".formatted(file.name(), lineNumber, problem));
         file.readRecords(
                 table.listFieldColumns(),
                 (json, lineNumber) -> addRecord(
                         new FileRecord(lineNumber, json.getBytes(StandardCharsets.UTF_8)),
-                        problem -> notices.accept("%s: line %d: %s".formatted(file.name(), lineNumber, problem))));
+                        problem -> problems.accept(problem, lineNumber)),
+                (cause, lineNumber) -> rejectRecord(cause, problem -> problems.accept(problem, lineNumber)));
         if (acceptedRecords.isEmpty()) {
             notices.accept(file.name() + " has no valid record");
         } else {
@@ -120,11 +124,13 @@ public final class FileStream {
             case LATE ->
                 problems.accept("late, because earlier lines have raised the watermark to "
                         + ValueText.formatTimestamp(watermark.getNanos()));
-            default -> {
-                rejectedCount++;
-                problems.accept("rejected: " + classifier.getDetail());
-            }
+            default -> rejectRecord(classifier.getDetail(), problems);
         }
+    }
+
+    private void rejectRecord(String cause, Consumer<String> problems) {
+        rejectedCount++;
+        problems.accept("rejected: " + cause);
     }
 
     private PendingRows decodeRows() {

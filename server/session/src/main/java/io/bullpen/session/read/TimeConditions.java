@@ -138,11 +138,8 @@ public final class TimeConditions {
 
     /** Returns the timestamp of {@code EXTRACT(EPOCH ...)}, or else {@code expression}. */
     private static Expression unwrapEpoch(Expression expression) {
-        return expression instanceof Call call
-                        && call.function() == ScalarFunction.EXTRACT
-                        && call.arguments().getFirst() instanceof Literal unit
-                        && "EPOCH".equals(unit.text())
-                ? call.arguments().getLast()
+        return expression instanceof Call call && call.function() == ScalarFunction.EPOCH_SECONDS
+                ? call.arguments().getFirst()
                 : expression;
     }
 

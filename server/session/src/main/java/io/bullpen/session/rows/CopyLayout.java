@@ -154,7 +154,7 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
         }
     }
 
-    static boolean isAmbiguous(String field, Column column) {
+    private static boolean isAmbiguous(String field, Column column) {
         return field.endsWith(".000")
                 && List.of(SqlType.INT, SqlType.BIGINT).contains(column.type())
                 && field.matches("[-+]?[1-9]\\d{0,2}\\.000");

@@ -8,13 +8,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.data.TypeKind;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.sql.CopyOptions;
+import io.bullpen.sql.ValueText;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,17 +77,29 @@ public record DataFile(String name, String text) {
         }
     }
 
-    /** Passes each record, which may be invalid, to {@code visitor} as JSON, with its line number. */
-    public void readRecords(List<Column> columns, ObjLongConsumer<String> visitor) {
+    /**
+     * Passes each record to {@code visitor} as JSON, which may be invalid, with its line number. A CSV record with a value that
+     * {@code COPY} refuses goes to {@code rejections} instead, as the cause.
+     */
+    public void readRecords(List<Column> columns, ObjLongConsumer<String> visitor, ObjLongConsumer<String> rejections) {
         if (isJson()) {
             readLines(visitor);
-        } else {
-            readCsv(
-                    columns,
-                    _ -> {},
-                    /* keepsAllRows= */ false,
-                    (fields, lineNumber) -> visitor.accept(formatObject(fields, columns), lineNumber));
+            return;
         }
+        readCsv(
+                columns,
+                _ -> {},
+                /* keepsAllRows= */ false,
+                (fields, lineNumber) -> {
+                    List<@Nullable Object> values;
+                    try {
+                        values = CopyLayout.parseFields(fields, columns);
+                    } catch (QueryException error) {
+                        rejections.accept(String.valueOf(error.getMessage()), lineNumber);
+                        return;
+                    }
+                    visitor.accept(formatObject(values, columns), lineNumber);
+                });
     }
 
     private void readLines(ObjLongConsumer<String> visitor) {
@@ -150,16 +162,14 @@ public record DataFile(String name, String text) {
     }
 
     /** The JSON decoder accepts a string for every type but BOOLEAN. */
-    private static String formatObject(List<@Nullable String> fields, List<Column> columns) {
+    private static String formatObject(List<@Nullable Object> values, List<Column> columns) {
         ObjectNode object = MAPPER.createObjectNode();
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
-            String field = fields.get(index);
-            boolean needsParsing = field == null
-                    || field.isBlank()
-                    || column.type().kind() == TypeKind.BOOLEAN
-                    || CopyLayout.isAmbiguous(field, column);
-            object.putPOJO(column.name(), needsParsing ? CopyLayout.parseField(field, column) : field);
+            Object value = values.get(index);
+            object.putPOJO(
+                    column.name(),
+                    value == null || value instanceof Boolean ? value : ValueText.formatValue(value, column.type()));
         }
         return object.toString();
     }

@@ -114,6 +114,8 @@ final class StrictFunctions {
                                 (String) values[2],
                                 call.function() == ScalarFunction.LEGACY_REGEXP_REPLACE));
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
+            case EPOCH_SECONDS ->
+                values -> BigDecimal.valueOf((Long) values[0], 9).setScale(type.scale(), RoundingMode.FLOOR);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
             case FROM_UTC_TIMESTAMP -> values -> TimeValues.convertToZone((Long) values[0], (String) values[1]);
             case TO_TIMESTAMP_LTZ ->
