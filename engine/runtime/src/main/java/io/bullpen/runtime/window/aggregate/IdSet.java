@@ -18,12 +18,14 @@ final class IdSet {
 
     private long[] bitmap = LongArrays.EMPTY_ARRAY;
 
+    private int bitmapIdCount;
+
     /** The IDs beyond the bitmap. */
     private @Nullable IntOpenHashSet sparseIds;
 
     void add(int id) {
         if (id >>> 6 < bitmap.length) {
-            bitmap[id >>> 6] |= 1L << id;
+            setBits(id >>> 6, 1L << id);
         } else {
             addBeyondBitmap(id);
         }
@@ -34,7 +36,7 @@ final class IdSet {
             extendBitmap(other.bitmap.length);
         }
         for (int index = 0; index < other.bitmap.length; index++) {
-            bitmap[index] |= other.bitmap[index];
+            setBits(index, other.bitmap[index]);
         }
         // In hash order, the IDs would form long probe sequences in this set while it is still small.
         for (int id : other.listSparseIds()) {
@@ -43,11 +45,7 @@ final class IdSet {
     }
 
     int size() {
-        int count = countSparseIds();
-        for (long bits : bitmap) {
-            count += Long.bitCount(bits);
-        }
-        return count;
+        return bitmapIdCount + countSparseIds();
     }
 
     /** Returns the IDs in ascending order. */
@@ -67,6 +65,11 @@ final class IdSet {
         return OVERHEAD_BYTES
                 + (long) bitmap.length * Long.BYTES
                 + (sparseIds == null ? 0 : SPARSE_OVERHEAD_BYTES + sparseIds.size() * SPARSE_ID_BYTES);
+    }
+
+    private void setBits(int wordIndex, long bits) {
+        bitmapIdCount += Long.bitCount(bits & ~bitmap[wordIndex]);
+        bitmap[wordIndex] |= bits;
     }
 
     private void addBeyondBitmap(int id) {
