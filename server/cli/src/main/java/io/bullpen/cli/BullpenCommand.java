@@ -61,11 +61,19 @@ import picocli.CommandLine.ParameterException;
 public final class BullpenCommand {
     private BullpenCommand() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws ReflectiveOperationException {
+        loadVectorModule();
         System.exit(createCommandLine()
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
                 .execute(arguments));
+    }
+
+    /** Requires the export in {@code jvm/common.options}. The operators use the module, and many commands run them. */
+    private static void loadVectorModule() throws ReflectiveOperationException {
+        Class.forName("jdk.internal.module.Modules")
+                .getMethod("loadModule", String.class)
+                .invoke(null, "jdk.incubator.vector");
     }
 
     public static CommandLine createCommandLine() {

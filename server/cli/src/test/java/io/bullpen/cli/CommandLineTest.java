@@ -62,7 +62,7 @@ class CommandLineTest {
     void preservesArgumentsInAsciiLocale() throws IOException {
         String script = """
     source "$BULLPEN_HOME/scripts/toolchain.sh"
-    run_bullpen "$1" "$1" $'\\xc3\\x89nergie'
+    run_bullpen "$1" src/main/resources/jvm $'\\xc3\\x89nergie'
     """;
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
@@ -73,14 +73,14 @@ class CommandLineTest {
                                 .map(entry -> Path.of(entry).toUri().toString())
                                 .collect(Collectors.joining(" ")));
         new JarOutputStream(Files.newOutputStream(directory.resolve("classpath.jar")), manifest).close();
-        Files.createFile(directory.resolve("common.options"));
         ProcessBuilder launcher =
                 new ProcessBuilder("bash", "-c", script, "bash", directory.toString()).redirectErrorStream(true);
         launcher.environment()
                 .putAll(Map.of("LC_ALL", "C", "BULLPEN_HOME", "../..", "JAVA_HOME", System.getProperty("java.home")));
         assertThat(launcher.start().getInputStream())
                 .asString(StandardCharsets.UTF_8)
-                .contains("'Énergie'");
+                .contains("'Énergie'")
+                .doesNotContain("WARNING");
     }
 
     @Test

@@ -174,6 +174,7 @@ class SecuredClusterTest {
     private void checkUnknownNodeIsRefused(SecuredBroker broker) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@src/main/resources/jvm/common.options",
                 "-Xmx256m",
                 "-cp",
                 System.getProperty("java.class.path"),

@@ -289,6 +289,7 @@ class SmallHeapTest {
         // It has the heap of this process, where an OutOfMemoryError would also end the other tests.
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@src/main/resources/jvm/common.options",
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",

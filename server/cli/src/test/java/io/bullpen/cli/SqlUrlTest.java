@@ -72,6 +72,7 @@ class SqlUrlTest {
     void readsTlsParametersFromEnvironment(String authority, String expectedError) throws IOException {
         ProcessBuilder client = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@src/main/resources/jvm/common.options",
                         "-cp",
                         System.getProperty("java.class.path"),
                         BullpenCommand.class.getName(),
