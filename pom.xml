@@ -16,6 +16,7 @@
     <module>compiler/sql</module>
     <module>compiler/planner</module>
     <module>compiler/statistics</module>
+    <module>engine/state</module>
     <module>engine/runtime</module>
     <module>engine/exchange</module>
     <module>engine/dataflow</module>
@@ -92,6 +93,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-state</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
       <artifactId>bullpen-plan</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-state</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -36,7 +36,7 @@ class ArchitectureTest {
                 .resideInAPackage("io.bullpen.reference..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(listPackages("functions planner runtime exchange formats dataflow"))
+                .resideInAnyPackage(listPackages("functions planner state runtime exchange formats dataflow"))
                 .check(CLASSES);
     }
 
@@ -61,7 +61,7 @@ class ArchitectureTest {
     void keepsThreadsAndClocksOutOfSimulatedCode() {
         noClasses()
                 .that()
-                .resideInAnyPackage(listPackages("functions planner runtime formats catalog dataflow cluster"))
+                .resideInAnyPackage(listPackages("functions planner state runtime formats catalog dataflow cluster"))
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class)

@@ -127,7 +127,7 @@ final class OperatorFactory {
                 : new StatefulNode(
                         nodeId,
                         operator,
-                        new OperatorLinks(input, downstream),
+                        new OperatorLinks(input, downstream, memory.getPages().getStateStore()),
                         keys -> shareKeyTable(input, keys),
                         memory,
                         predecessor);

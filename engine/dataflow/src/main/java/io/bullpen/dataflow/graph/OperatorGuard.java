@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
+import io.bullpen.state.MemoryExhaustedException;
 import java.util.List;
 
 /** Attributes the failures and the time of one plan node to {@code queryIds}, the queries downstream of it. */

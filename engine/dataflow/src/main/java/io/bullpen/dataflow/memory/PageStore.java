@@ -2,14 +2,16 @@ package io.bullpen.dataflow.memory;
 
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.state.DiskAccount;
+import io.bullpen.state.MemoryAccount;
+import io.bullpen.state.MemoryExhaustedException;
+import io.bullpen.state.SpillFile;
+import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The pages of one task, and its {@link MemoryAccount.Reservation}. Only that task's thread calls it. */
+/** The byte sequences that wait in one task, and its {@link StateStore}. Only that task's thread calls it. */
 public final class PageStore implements AutoCloseable {
     /** Pages may use this fraction of a thread's share even if state has to be evicted. */
     private static final int GUARANTEED_DIVISOR = 4;
@@ -19,21 +21,28 @@ public final class PageStore implements AutoCloseable {
 
     private final MemoryAccount.Reservation reservation;
     private final ArrayPool arrayPool;
-    private final DiskAccount disk;
-    private @Nullable PageFile file;
+    private final StateStore store;
+    private final SpillFile file;
     private long memoryBytes;
-    private long diskBytes;
 
     public PageStore(MemoryAccount memory, DiskAccount disk) {
-        this.disk = disk;
-        reservation = memory.openReservation();
-        arrayPool = memory.getArrayPool();
+        this(new StateStore(memory, disk));
+    }
+
+    private PageStore(StateStore store) {
+        this.store = store;
+        reservation = store.getReservation();
+        arrayPool = store.getArrayPool();
+        file = store.getFile();
     }
 
     /** Returns a store with an account of its own, which is never overdrawn. */
     public static PageStore createUnlimited() {
-        return new PageStore(
-                new MemoryAccount(1L << 50, 1), new DiskAccount(Path.of(System.getProperty("java.io.tmpdir")), 1));
+        return new PageStore(StateStore.createUnlimited());
+    }
+
+    public StateStore getStateStore() {
+        return store;
     }
 
     public MemoryAccount.Reservation getReservation() {
@@ -47,11 +56,11 @@ public final class PageStore implements AutoCloseable {
 
     /** Returns a thread's share of the disk's capacity. */
     public long measureDiskShareBytes() {
-        return disk.measureThreadShareBytes();
+        return file.getDisk().measureThreadShareBytes();
     }
 
     public long getDiskBytes() {
-        return diskBytes;
+        return file.getUsedBytes();
     }
 
     /** Takes ownership of {@code bytes}, which are needed soon. They stay in memory if the account has room. */
@@ -86,15 +95,18 @@ public final class PageStore implements AutoCloseable {
             return Page.of(ByteSlice.EMPTY);
         }
         try {
-            return createDiskPage(bytes);
-        } catch (IOException failure) {
-            disk.recordFailure(failure);
+            return new DiskPage(file.writeBytes(bytes), bytes.length());
+        } catch (IOException _) {
+            return createOverdraftPage(bytes);
         }
+    }
+
+    private Page createOverdraftPage(ByteSlice bytes) {
         if (memoryBytes > reservation.getThreadShareBytes()
                 && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
             throw new MemoryExhaustedException(
                     "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
-                            .formatted(disk.getDirectory(), bytes.length()),
+                            .formatted(file.getDisk().getDirectory(), bytes.length()),
                     List.of());
         }
         return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length(), ArrayPool.NONE);
@@ -102,15 +114,7 @@ public final class PageStore implements AutoCloseable {
 
     @Override
     public void close() {
-        reservation.close();
-        disk.addBytes(-diskBytes);
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException failure) {
-            disk.recordFailure(failure);
-        }
+        store.close();
     }
 
     private Page createMemoryPage(ByteSlice bytes, int capacity, ArrayPool pool) {
@@ -118,24 +122,9 @@ public final class PageStore implements AutoCloseable {
         return new Page.MemoryPage(bytes, pool, () -> addMemoryBytes(-capacity));
     }
 
-    private Page createDiskPage(ByteSlice bytes) throws IOException {
-        if (file == null) {
-            file = new PageFile(disk.getDirectory());
-        }
-        Page page = new DiskPage(file.writeBytes(bytes), bytes.length());
-        disk.recordSuccess();
-        addDiskBytes(bytes.length());
-        return page;
-    }
-
     private void addMemoryBytes(int byteCount) {
         memoryBytes += byteCount;
         reservation.addBytes(byteCount);
-    }
-
-    private void addDiskBytes(int byteCount) {
-        diskBytes += byteCount;
-        disk.addBytes(byteCount);
     }
 
     private final class DiskPage extends Page {
@@ -149,20 +138,18 @@ public final class PageStore implements AutoCloseable {
         @Override
         ByteSlice readBytes(int start, int byteCount) {
             try {
-                return Objects.requireNonNull(file).readBytes(offset + start, byteCount);
+                ByteSlice bytes = ByteSlice.of(new byte[byteCount]);
+                file.readBytes(offset + start, bytes);
+                return bytes;
             } catch (IOException failure) {
-                throw new UncheckedIOException("cannot read a page in " + disk.getDirectory(), failure);
+                throw new UncheckedIOException(
+                        "cannot read a page in " + file.getDisk().getDirectory(), failure);
             }
         }
 
         @Override
         void freeBytes() {
-            addDiskBytes(-getLength());
-            try {
-                Objects.requireNonNull(file).freeBytes(offset, getLength());
-            } catch (IOException failure) {
-                disk.recordFailure(failure);
-            }
+            file.freeBytes(offset, getLength());
         }
     }
 }

@@ -30,7 +30,7 @@ public enum TaskMetric {
     MAX_PENDING_STEPS,
     /** Gauge: accepted rows in memory that wait for a step. */
     BUFFERED_BYTES,
-    /** Gauge: accepted rows on disk that wait for a step. */
+    /** Gauge: accepted rows that wait for a step in pages of the state store. */
     SPILLED_BYTES,
     /** Gauge: output that waits for a commit. */
     UNCOMMITTED_BYTES,

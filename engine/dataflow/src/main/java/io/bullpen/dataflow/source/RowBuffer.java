@@ -9,29 +9,25 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
+import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Holds a reader's accepted rows until a step releases them. Rows are never sorted in memory; instead, an ordered
+ * Holds a reader's accepted rows until a step releases them. Rows are never sorted; instead, an ordered
  * sample of their positions tells how far a step may go for a given number of rows.
  */
-public final class RowBuffer implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RowBuffer.class);
+public final class RowBuffer {
 
     /** Each this many bytes of a record count as one more row, so that row budgets also bound bytes. */
     private static final int BYTES_PER_WEIGHT = 256;
@@ -52,10 +48,13 @@ public final class RowBuffer implements AutoCloseable {
     private final int chunkCapacity;
     private final int sampleStride;
     private final int fixedRowBytes;
-    private final Queue<RowChunk> closedChunks =
-            new PriorityQueue<>(Comparator.comparingLong(RowChunk::getMinTimeNanos));
+    private final NavigableSet<ClosedChunk> closedChunks =
+            new TreeSet<>(Comparator.comparingLong(ClosedChunk::minTimeNanos).thenComparingLong(ClosedChunk::number));
     private final Deque<RowChunk> freeChunks = new ArrayDeque<>();
-    private final List<SpilledRun> spilledRuns = new ArrayList<>();
+    private final StateStore store;
+
+    /** The rows beyond {@link #maxBufferedBytes}. */
+    private final PackedRows packedRows;
     /** One position for every {@link #sampleStride} rows that no announced step covers, with the strides that it stands for. */
     private final NavigableMap<Position, Integer> samples = new TreeMap<>();
 
@@ -69,17 +68,18 @@ public final class RowBuffer implements AutoCloseable {
     private final @Nullable RowChunk stagedChunk;
 
     private RowChunk openChunk;
+    private Position released = Position.BEGINNING;
     private long announcedNanos = Long.MIN_VALUE;
     private long closedBytes;
 
-    /** After a failed write, the size that the buffer must exceed before the next optional attempt; otherwise 0. */
-    private long spillRetryBytes;
-
-    private boolean spillFailureLogged;
+    private long closedChunkCount;
     private int weightSinceSample;
 
+    private record ClosedChunk(long minTimeNanos, long number, RowChunk chunk) {}
+
     /** Creates one of the {@code streamCount} buffers that share the memory of a task. */
-    RowBuffer(StreamTable table, TaskSettings settings, int streamCount) {
+    RowBuffer(StreamTable table, TaskSettings settings, StateStore store, int streamCount) {
+        this.store = store;
         this.table = table;
         maxBufferedBytes = settings.maxBufferedBytes() / streamCount;
         this.settings = settings;
@@ -88,6 +88,7 @@ public final class RowBuffer implements AutoCloseable {
         fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
         selection = new int[chunkCapacity];
         gathered = new RowChunk(table).getColumns();
+        packedRows = new PackedRows(store.createLog(), new RowChunk(table).getColumns(), chunkCapacity);
         stagedChunk = table.hasArrays() ? new RowChunk(table) : null;
         if (table.hasArrays() || table.sources().stream().anyMatch(ColumnSource.Computed.class::isInstance)) {
             readColumns.set(0, table.columns().size());
@@ -156,13 +157,10 @@ public final class RowBuffer implements AutoCloseable {
 
     /** Returns the lowest event time of a row that no step has released, or {@code Long.MAX_VALUE}. */
     public long findFirstTimeNanos() {
-        long timeNanos = openChunk.getMinTimeNanos();
-        for (SpilledRun run : spilledRuns) {
-            timeNanos = Math.min(timeNanos, run.getFirstTimeNanos());
-        }
+        long timeNanos = Math.min(openChunk.getMinTimeNanos(), packedRows.getMinTimeNanos());
         return closedChunks.isEmpty()
                 ? timeNanos
-                : Math.min(timeNanos, closedChunks.element().getMinTimeNanos());
+                : Math.min(timeNanos, closedChunks.getFirst().minTimeNanos());
     }
 
     /** Returns the watermark above which a partition contributes nothing to the next {@code stepCount} full steps. */
@@ -183,77 +181,53 @@ public final class RowBuffer implements AutoCloseable {
     public TaskGraph.SourceRows releaseRows(Step step) {
         // A free chunk would keep the strings of an earlier step.
         freeChunks.forEach(chunk -> chunk.reset(0, openChunk));
+        released = step.end();
         return new Release(step);
     }
 
-    /** Moves all rows to disk if they exceed the memory limit. They stay in memory if the disk fails. */
+    /** Packs the rows that exceed the memory limit. */
     void spillIfFull() {
         // Late and rejected records add to the dictionaries too, without ever filling the open chunk.
         if (hasFullDictionary(openChunk)) {
             closeOpenChunk();
         }
-        if (getBufferedBytes() <= maxBufferedBytes) {
-            spillRetryBytes = 0;
-        } else if (getBufferedBytes() > spillRetryBytes) {
-            try {
-                spillRows();
-            } catch (IOException failure) {
-                if (!spillFailureLogged) {
-                    LOGGER.warn("Cannot write buffered rows to {}: {}", settings.spillDirectory(), failure.toString());
-                }
-                spillFailureLogged = true;
-                spillRetryBytes = getBufferedBytes() + maxBufferedBytes / 2;
-            }
+        if (openChunk.getByteCount() > maxBufferedBytes) {
+            closeOpenChunk();
         }
+        packExcessChunks();
     }
 
-    /** Frees the memory of the rows that {@link #spillIfFull} could not write, or fails. */
-    void requireSpill() {
+    /** Fails if packed rows overdraw the account, because the disk does not take them. */
+    void requireEviction() {
         try {
-            if (spillRetryBytes > 0) {
-                spillRows();
+            if (packedRows.getLogBytes() > 0) {
+                store.requireEviction();
             }
         } catch (IOException failure) {
             throw new UncheckedIOException(
                     "%d bytes of rows that wait for the watermark fit neither the memory nor the disk at %s (%s); add disk space, workers or heap"
-                            .formatted(getBufferedBytes(), settings.spillDirectory(), failure),
+                            .formatted(getBufferedBytes() + getSpilledBytes(), settings.spillDirectory(), failure),
                     failure);
         }
     }
 
-    /** Sorting needs memory for each row, so a buffer that has grown during a disk failure becomes several runs. */
-    private void spillRows() throws IOException {
-        closeOpenChunk();
-        while (!closedChunks.isEmpty()) {
-            List<RowChunk> chunks = new ArrayList<>();
-            long runBytes = 0;
-            while (!closedChunks.isEmpty() && runBytes < 2 * maxBufferedBytes) {
-                chunks.add(closedChunks.remove());
-                runBytes += chunks.getLast().getByteCount();
-            }
-            try {
-                spilledRuns.add(new SpilledRun(settings.spillDirectory(), chunks, chunkCapacity));
-            } catch (IOException failure) {
-                closedChunks.addAll(chunks);
-                throw failure;
-            }
-            closedBytes -= runBytes;
-        }
-        spillRetryBytes = 0;
-        spillFailureLogged = false;
-    }
-
+    /** Returns the memory of the rows, without the pages that the store counts. */
     public long getBufferedBytes() {
-        return closedBytes + openChunk.getByteCount();
+        return closedBytes + openChunk.getByteCount() + packedRows.getIndexBytes();
     }
 
     public long getSpilledBytes() {
-        return spilledRuns.stream().mapToLong(SpilledRun::getFileBytes).sum();
+        return packedRows.getLogBytes();
     }
 
-    @Override
-    public void close() {
-        spilledRuns.forEach(SpilledRun::close);
+    /** Packs the chunks that are due last, and no more than the limit requires, so that the cost is spread evenly. */
+    private void packExcessChunks() {
+        while (!closedChunks.isEmpty() && closedBytes + openChunk.getByteCount() > maxBufferedBytes) {
+            RowChunk chunk = closedChunks.removeLast().chunk();
+            closedBytes -= chunk.getByteCount();
+            packedRows.addChunk(chunk, released);
+            freeChunk(chunk);
+        }
     }
 
     /** The strings of a large record are in a dictionary whose capacity doubles. */
@@ -290,9 +264,15 @@ public final class RowBuffer implements AutoCloseable {
 
     private void storeChunk(RowChunk chunk) {
         if (chunk.getMinTimeNanos() != Long.MAX_VALUE) {
-            closedChunks.add(chunk);
+            closedChunks.add(new ClosedChunk(chunk.getMinTimeNanos(), closedChunkCount++, chunk));
             closedBytes += chunk.getByteCount();
-        } else if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows() && !hasFullDictionary(chunk)) {
+        } else {
+            freeChunk(chunk);
+        }
+    }
+
+    private void freeChunk(RowChunk chunk) {
+        if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows() && !hasFullDictionary(chunk)) {
             freeChunks.addLast(chunk);
         }
     }
@@ -316,18 +296,13 @@ public final class RowBuffer implements AutoCloseable {
 
         Release(Step step) {
             this.step = step;
-            long endNanos = step.end().timeNanos();
-            while (!closedChunks.isEmpty() && closedChunks.element().getMinTimeNanos() <= endNanos) {
-                remaining.add(closedChunks.remove());
+            while (!closedChunks.isEmpty()
+                    && closedChunks.getFirst().minTimeNanos() <= step.end().timeNanos()) {
+                remaining.add(closedChunks.removeFirst().chunk());
                 closedBytes -= remaining.getLast().getByteCount();
             }
-            for (SpilledRun run : spilledRuns) {
-                while (run.hasBlockBelow(step.end())) {
-                    remaining.add(run.readBlock(allocateChunk()));
-                }
-            }
-            spilledRuns.removeIf(SpilledRun::closeIfExhausted);
             remaining.add(openChunk);
+            packedRows.prefetchBlocks();
         }
 
         @Override
@@ -335,6 +310,9 @@ public final class RowBuffer implements AutoCloseable {
             gatheredColumns.clear();
             rowCount = 0;
             while (rowCount == 0 && !remaining.isEmpty()) {
+                if (packedRows.hasRowsBelow(step.end())) {
+                    remaining.addFirst(unpackChunk());
+                }
                 current = remaining.remove();
                 rowCount = current.releaseRows(step, selection);
                 // The last chunk is the open one. A freed chunk stays intact until the reader decodes again.
@@ -360,6 +338,14 @@ public final class RowBuffer implements AutoCloseable {
                 }
             }
             return gathered[index];
+        }
+
+        /** No closed chunk has rows of this step any longer, so each may be packed to make room. */
+        private RowChunk unpackChunk() {
+            packExcessChunks();
+            RowChunk chunk = allocateChunk();
+            packedRows.fillChunk(chunk, step.end());
+            return chunk;
         }
 
         /** Interns strings that were decoded before the first read of their column. */

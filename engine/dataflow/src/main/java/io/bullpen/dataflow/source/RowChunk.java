@@ -103,6 +103,14 @@ public final class RowChunk {
         return minTimeNanos;
     }
 
+    long[] getTimes() {
+        return times.getWords();
+    }
+
+    long[] getSequences() {
+        return sequences.getWords();
+    }
+
     public Position getPosition(int row) {
         return new Position(times.getWords()[row], sequences.getWords()[row]);
     }
@@ -157,6 +165,13 @@ public final class RowChunk {
         rowCount += count;
         byteCount += (long) count * rowBytes;
         minTimeNanos = minNanos;
+    }
+
+    /** Keeps the next {@code count} rows, which have all of their columns and take {@code rowsBytes} together. */
+    void addRows(int count, long rowsMinTimeNanos, long rowsBytes) {
+        rowCount += count;
+        byteCount += rowsBytes;
+        minTimeNanos = Math.min(minTimeNanos, rowsMinTimeNanos);
     }
 
     /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */

@@ -9,7 +9,6 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.dataflow.host.TaskHost;
-import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
@@ -24,6 +23,8 @@ import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.SchemaHistory;
+import io.bullpen.state.MemoryAccount;
+import io.bullpen.state.StateStore;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ public final class SourceReader {
             TaskAssignment task,
             TaskHost host,
             Scope scope,
-            MemoryAccount.Reservation reservation,
+            StateStore store,
             TaskCounters counters,
             DataflowInput input,
             StreamEntry stream,
@@ -96,7 +97,7 @@ public final class SourceReader {
         this.task = task;
         this.host = host;
         this.scope = scope;
-        this.reservation = reservation;
+        reservation = store.getReservation();
         this.counters = counters;
         this.input = input;
         this.stream = stream;
@@ -107,8 +108,10 @@ public final class SourceReader {
         sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
         inheritPositions(task.getGeneration().recovery());
         buffer = new RowBuffer(
-                stream.table(), host.getSettings(), task.dataflow().listTables().size());
-        scope.addCloseAction(buffer::close);
+                stream.table(),
+                host.getSettings(),
+                store,
+                task.dataflow().listTables().size());
         catchUpBackoff = new QuotaBackoff(host.getLog());
         scope.schedulePeriodically(QUOTA_CHECK_MILLIS, () -> {
             tryFetch();
@@ -390,9 +393,7 @@ public final class SourceReader {
         counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
         sink.flush();
         progressListener.run();
-        if (reservation.getFreeBytes() < 0) {
-            buffer.requireSpill();
-        }
+        buffer.requireEviction();
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
         long nextFetchMillis = behind
                 ? fetchStartMillis

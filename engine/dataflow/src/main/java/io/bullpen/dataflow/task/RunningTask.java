@@ -104,7 +104,7 @@ final class RunningTask {
                         task,
                         host,
                         scope,
-                        pages.getReservation(),
+                        pages.getStateStore(),
                         counters,
                         input,
                         catalog.getStream(input.table()),

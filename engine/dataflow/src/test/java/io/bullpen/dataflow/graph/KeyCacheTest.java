@@ -3,8 +3,6 @@ package io.bullpen.dataflow.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.memory.DiskAccount;
-import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
@@ -15,6 +13,8 @@ import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
+import io.bullpen.state.DiskAccount;
+import io.bullpen.state.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.bullpen.cli.node;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
-import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.state.MemoryAccount;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;

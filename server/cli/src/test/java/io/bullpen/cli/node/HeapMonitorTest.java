@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.cli.local.Role;
 import io.bullpen.data.ArrayPool;
-import io.bullpen.dataflow.memory.MemoryAccount;
+import io.bullpen.state.MemoryAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -12,8 +12,6 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
-import io.bullpen.dataflow.memory.DiskAccount;
-import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -24,6 +22,8 @@ import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.state.DiskAccount;
+import io.bullpen.state.MemoryAccount;
 import io.bullpen.statistics.SampleReport;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -95,7 +95,7 @@ public final class Worker implements AutoCloseable {
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
-        host = new Host(settings);
+        host = new Host(settings, threadFactory.apply("disk"));
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
         archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, threadFactory.apply("archive"));
     }
@@ -343,10 +343,10 @@ public final class Worker implements AutoCloseable {
 
         private final DiskAccount disk;
 
-        Host(TaskSettings settings) {
+        Host(TaskSettings settings, Scheduler diskThread) {
             this.settings = settings;
 
-            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount());
+            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), diskThread);
         }
 
         @Override

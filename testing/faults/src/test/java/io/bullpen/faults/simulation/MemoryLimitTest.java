@@ -223,7 +223,7 @@ class MemoryLimitTest extends ClusterFixture {
 
     @Test
     void failsNoQueryIfWaitingRowsFitNeitherTheMemoryNorTheDisk() throws IOException {
-        startClusterWithWaitingRows(12_000);
+        startClusterWithWaitingRows(24_000);
         runFeed(20_000);
         assertThat(getProgress("lengths").explainState()).contains("rows that wait for the watermark");
 
@@ -236,7 +236,7 @@ class MemoryLimitTest extends ClusterFixture {
     @Test
     @ExpectedFailure(bug = "K28", message = "failing")
     void continuesIfWaitingRowsFitNeitherTheMemoryNorTheDisk() {
-        startClusterWithWaitingRows(12_000);
+        startClusterWithWaitingRows(24_000);
 
         assertOutputIsCurrent("lengths");
     }

@@ -2,9 +2,9 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.memory.MemoryAccount;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.window.SharedKeyTable;
+import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -139,6 +139,7 @@ public final class GraphMemory {
     private void evictWhileOverdrawn() {
         reservation.checkHeap();
         updateReservation();
+        pages.getStateStore().evictPages();
         while (evictableBytes > getWorkingSetBytes() && reservation.isOverdrawn()) {
             StatefulNode victim = null;
             double maxBenefit = 0;

@@ -11,6 +11,7 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Origin;
+import io.bullpen.state.StateStore;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** The input and the downstream of a stateful operator. They can be replaced, so the operator can outlive its plan. */
 public final class OperatorLinks implements InputBinder, BatchConsumer {
     private final Map<Expression, Link> links = new LinkedHashMap<>();
+    private final StateStore store;
     private NodeOutput input;
     private BatchConsumer downstream;
 
-    public OperatorLinks(NodeOutput input, BatchConsumer downstream) {
+    public OperatorLinks(NodeOutput input, BatchConsumer downstream, StateStore store) {
+        this.store = store;
         this.input = input;
         this.downstream = downstream;
     }
@@ -36,6 +39,11 @@ public final class OperatorLinks implements InputBinder, BatchConsumer {
     @Override
     public BufferPool getPool() {
         return input.getScope().getPool();
+    }
+
+    @Override
+    public StateStore getStore() {
+        return store;
     }
 
     @Override

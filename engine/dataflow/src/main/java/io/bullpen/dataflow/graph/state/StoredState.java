@@ -2,8 +2,8 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.memory.MemoryExhaustedException;
 import io.bullpen.dataflow.memory.Page;
+import io.bullpen.state.MemoryExhaustedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

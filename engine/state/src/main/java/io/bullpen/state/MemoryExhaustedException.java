@@ -1,4 +1,4 @@
-package io.bullpen.dataflow.memory;
+package io.bullpen.state;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.bullpen.dataflow.memory;
+package io.bullpen.state;
 
 import io.bullpen.data.ArrayPool;
 import java.util.List;
@@ -10,7 +10,7 @@ public final class MemoryAccount {
     /** A task tells the others about its changes once they reach this fraction of its thread's share. */
     private static final int PUBLICATION_DIVISOR = 256;
 
-    /** The free arrays for results may take this fraction of the limit, in addition to it. */
+    /** The free frames and arrays for results may take this fraction of the limit, in addition to it. */
     private static final int POOL_DIVISOR = 8;
 
     private final ArrayPool arrayPool;

@@ -1,4 +1,4 @@
-package io.bullpen.dataflow.memory;
+package io.bullpen.state;
 
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,0 +1,177 @@
+package io.bullpen.state;
+
+import io.bullpen.data.ByteSlice;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary file of byte sequences, which is created at the first write. A new sequence takes the smallest gap that fits,
+ * and adjacent gaps are merged. Any thread may call it, and no transfer delays another thread.
+ */
+public final class SpillFile {
+    /** The JDK copies each transfer through a native buffer of its size, which the thread then keeps. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    private final DiskAccount disk;
+    private final NavigableMap<Long, Gap> gapsByOffset = new TreeMap<>();
+    private final NavigableSet<Gap> gapsByLength =
+            new TreeSet<>(Comparator.comparingLong(Gap::length).thenComparingLong(Gap::offset));
+    private @Nullable FileChannel channel;
+    private long endOffset;
+    private long usedBytes;
+    private boolean closed;
+
+    private record Gap(long offset, long length) {}
+
+    SpillFile(DiskAccount disk) {
+        this.disk = disk;
+    }
+
+    public DiskAccount getDisk() {
+        return disk;
+    }
+
+    public synchronized long getUsedBytes() {
+        return usedBytes;
+    }
+
+    /** Stores {@code bytes}, which must not be empty, and returns their offset. */
+    public long writeBytes(ByteSlice bytes) throws IOException {
+        FileChannel target = openChannel();
+        long offset = allocateBytes(bytes.length());
+        try {
+            for (int done = 0; done < bytes.length(); ) {
+                done += target.write(wrapRemainder(bytes, done), offset + done);
+            }
+        } catch (IOException failure) {
+            recordFailure(failure);
+            freeBytes(offset, bytes.length());
+            throw failure;
+        }
+        disk.recordSuccess();
+        return offset;
+    }
+
+    /** Fills {@code target} with the bytes from {@code offset} on. */
+    public void readBytes(long offset, ByteSlice target) throws IOException {
+        FileChannel source = openChannel();
+        for (int done = 0; done < target.length(); ) {
+            int count = source.read(wrapRemainder(target, done), offset + done);
+            if (count < 0) {
+                throw new EOFException("the spill file ends before offset " + (offset + target.length()));
+            }
+            done += count;
+        }
+    }
+
+    public synchronized void freeBytes(long offset, int length) {
+        addUsedBytes(-length);
+        long start = offset;
+        long end = offset + length;
+        Map.Entry<Long, Gap> previous = gapsByOffset.lowerEntry(offset);
+        if (previous != null && previous.getKey() + previous.getValue().length() == offset) {
+            start = previous.getKey();
+            removeGap(previous.getValue());
+        }
+        Gap next = gapsByOffset.get(end);
+        if (next != null) {
+            end += next.length();
+            removeGap(next);
+        }
+        if (end < endOffset) {
+            addGap(new Gap(start, end - start));
+            return;
+        }
+        endOffset = start;
+        try {
+            openChannel().truncate(start);
+        } catch (IOException failure) {
+            recordFailure(failure);
+        }
+    }
+
+    synchronized void close() {
+        addUsedBytes(-usedBytes);
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException failure) {
+            recordFailure(failure);
+        }
+        closed = true;
+    }
+
+    private synchronized FileChannel openChannel() throws IOException {
+        if (closed) {
+            throw new ClosedChannelException();
+        }
+        if (channel == null) {
+            try {
+                Path path = Files.createTempFile(Files.createDirectories(disk.getDirectory()), "pages", ".spill");
+                channel = FileChannel.open(
+                        path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+            } catch (IOException failure) {
+                recordFailure(failure);
+                throw failure;
+            }
+        }
+        return channel;
+    }
+
+    private synchronized long allocateBytes(int length) {
+        addUsedBytes(length);
+        Gap gap = gapsByLength.ceiling(new Gap(0, length));
+        if (gap == null) {
+            endOffset += length;
+            return endOffset - length;
+        }
+        removeGap(gap);
+        addGap(new Gap(gap.offset() + length, gap.length() - length));
+        return gap.offset();
+    }
+
+    /** A transfer that outlasts the file is no failure of the disk. */
+    private synchronized void recordFailure(IOException failure) {
+        if (!closed) {
+            disk.recordFailure(failure);
+        }
+    }
+
+    private void addUsedBytes(long byteCount) {
+        if (!closed) {
+            usedBytes += byteCount;
+            disk.addBytes(byteCount);
+        }
+    }
+
+    private static ByteBuffer wrapRemainder(ByteSlice bytes, int start) {
+        return ByteBuffer.wrap(
+                bytes.array(), bytes.offset() + start, Math.min(MAX_TRANSFER_BYTES, bytes.length() - start));
+    }
+
+    private void addGap(Gap gap) {
+        if (gap.length() > 0) {
+            gapsByOffset.put(gap.offset(), gap);
+            gapsByLength.add(gap);
+        }
+    }
+
+    private void removeGap(Gap gap) {
+        gapsByOffset.remove(gap.offset());
+        gapsByLength.remove(gap);
+    }
+}
