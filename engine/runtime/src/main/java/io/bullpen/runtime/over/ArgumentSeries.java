@@ -1,6 +1,7 @@
 package io.bullpen.runtime.over;
 
 import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
@@ -10,6 +11,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.CallStart;
+import io.bullpen.runtime.over.frame.ExtremeFrame;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.frame.RangeFrameSizes;
@@ -18,17 +20,21 @@ import io.bullpen.runtime.over.function.AccumulatorTable;
 import io.bullpen.runtime.over.function.FrameColumn;
 import io.bullpen.runtime.over.function.LastPeerColumn;
 import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.history.ExtremeHistory;
 import io.bullpen.runtime.over.history.HistoryCodec;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.NamedSections;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -38,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * The calls with the same one or two arguments, and the state that they share.
  *
  * <pre>
- * state: | new rows of each argument | a section per start time | a section per call with an unbounded frame |
+ * state: | new rows of each argument | a section per deque | a section per start time | a section per call with an unbounded frame |
  * </pre>
  */
 final class ArgumentSeries {
@@ -57,6 +63,7 @@ final class ArgumentSeries {
     private final @Nullable RangeFrameSizes longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
+    private final Map<String, ExtremeHistory> deques = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
     private final List<ColumnReader> results = new ArrayList<>();
     private long compactionBytes = MIN_COMPACTION_BYTES;
@@ -94,6 +101,7 @@ final class ArgumentSeries {
 
     void beginBlock() {
         arguments.forEach(ArgumentValues::beginBlock);
+        deques.values().forEach(ExtremeHistory::prefetchDeques);
         starts.values().forEach(CallStart::beginBlock);
         columns.forEach(FrameColumn::beginBlock);
     }
@@ -101,6 +109,9 @@ final class ArgumentSeries {
     void finishBlock() {
         columns.forEach(FrameColumn::finishBlock);
         frameBuffer.get().releaseHistory();
+        for (ExtremeHistory deque : deques.values()) {
+            deque.appendBlock(times == null ? null : times.getBlockTimes());
+        }
         for (ArgumentValues values : arguments) {
             values.finishBlock(longestRange != null ? longestRange.getLastSizes() : null);
         }
@@ -108,15 +119,32 @@ final class ArgumentSeries {
 
     void writeState(ByteWriter target, KeyChanges changes) {
         codecs.forEach(codec -> codec.writeRows(target, changes));
+        deques.forEach((name, deque) ->
+                NamedSections.writeSection(target, List.of(name), () -> deque.writeState(target, changes)));
         starts.forEach((name, start) ->
                 NamedSections.writeSection(target, List.of(name), () -> start.writeState(target, changes)));
         unboundedCalls.forEach((name, table) ->
                 NamedSections.writeSection(target, List.of(name), () -> table.writeState(target, changes)));
     }
 
-    void readState(ByteReader source, KeyChanges changes) {
+    /** {@code timeSection} supplies a new reader of the times that the writer retained. */
+    void readState(ByteReader contents, KeyChanges changes, Supplier<Optional<ByteReader>> timeSection) {
+        ByteSlice state = contents.readBytes(contents.getRemaining());
+        ByteReader source = new ByteReader(state);
         codecs.forEach(codec -> codec.readRows(source, changes));
         NamedSections sections = new NamedSections(source);
+        deques.forEach((name, deque) -> sections.findSection(List.of(name))
+                .ifPresentOrElse(
+                        stored -> deque.readState(stored, changes),
+                        () -> deque.importRows(
+                                codecs.getFirst().openRows(new ByteReader(state), changes),
+                                times == null
+                                        ? null
+                                        : timeSection
+                                                .get()
+                                                .map(stored -> times.getCodec().openRows(stored, changes))
+                                                .orElse(null),
+                                changes)));
         starts.forEach((name, start) -> sections.findSection(List.of(name))
                 .ifPresentOrElse(section -> start.readState(section, changes), () -> start.hideAllRows(changes)));
         unboundedCalls.forEach((name, table) ->
@@ -126,6 +154,7 @@ final class ArgumentSeries {
     /** Is {@link #writeState} for a series with the same calls, which needs neither names nor lengths of sections. */
     void writeUnnamedState(ByteWriter target, KeyChanges changes) {
         codecs.forEach(codec -> codec.writeRows(target, changes));
+        deques.forEach((_, deque) -> deque.writeState(target, changes));
         starts.forEach((_, start) -> start.writeState(target, changes));
         unboundedCalls.forEach((_, table) -> table.writeState(target, changes));
     }
@@ -138,14 +167,23 @@ final class ArgumentSeries {
                 trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
             }
         }
+        deques.forEach((_, deque) -> deque.readState(source, changes));
         starts.forEach((_, start) -> start.readState(source, changes));
         unboundedCalls.forEach((_, table) -> table.appendState(source, changes));
     }
 
     void clearKey(int keyId) {
         trimKey(keyId, 0);
+        deques.values().forEach(deque -> deque.clearKey(keyId));
         starts.values().forEach(start -> start.clearKey(keyId));
         columns.forEach(column -> column.clearKey(keyId));
+    }
+
+    /** Raises the element of each key ID to the time of its last entry in a deque. */
+    void raiseLastTimes(long[] lastTimes) {
+        for (ExtremeHistory deque : deques.values()) {
+            Arrays.setAll(lastTimes, keyId -> Math.max(lastTimes[keyId], deque.getLastTime(keyId)));
+        }
     }
 
     /** Returns true if the dictionary has grown enough to amortize a {@link #createCompactCopy}. */
@@ -162,7 +200,7 @@ final class ArgumentSeries {
         arguments.forEach(values -> values.getHistory().releaseFields());
         columns.forEach(FrameColumn::releaseFields);
         ArgumentSeries copy = new ArgumentSeries(calls, input, keys, times);
-        copy.readState(new ByteReader(state.toSlice()), allKeys);
+        copy.readState(new ByteReader(state.toSlice()), allKeys, Optional::empty);
         copy.compactionBytes += 2
                 * copy.arguments.stream()
                         .mapToLong(ArgumentValues::getDictionaryBytes)
@@ -174,6 +212,9 @@ final class ArgumentSeries {
         long byteCount = 0;
         for (ArgumentValues values : arguments) {
             byteCount += values.getRetainedBytes();
+        }
+        for (ExtremeHistory deque : deques.values()) {
+            byteCount += deque.getRetainedBytes();
         }
         for (CallStart start : starts.values()) {
             byteCount += start.getRetainedBytes();
@@ -201,17 +242,44 @@ final class ArgumentSeries {
         Map<Computation, FrameColumn> earliestColumns = new HashMap<>();
         for (PhysicalOperator.StartedCall started : calls) {
             OverCall call = started.call();
-            CallStart start = starts.computeIfAbsent("$start" + started.startNanos(), _ -> new CallStart(values));
+            CallStart start = starts.computeIfAbsent(
+                    "$start" + started.startNanos(), _ -> new CallStart(values, this::countRetainedRows));
             if (readsEarlierRows(call)) {
-                Frame frame = call.frame();
-                boolean hasRange = frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED;
-                RangeFrameSizes range = hasRange ? Objects.requireNonNull(times).getOrCreateRange(frame) : null;
-                results.add(
-                        addColumn(call, new FrameBounds(frame, range, values, start, frameBuffer), earliestColumns));
+                results.add(addColumn(call, createBounds(call, start), earliestColumns));
             } else {
                 results.add(input.bind(Objects.requireNonNull(call.aggregate().argument())));
             }
         }
+    }
+
+    private FrameBounds createBounds(OverCall call, CallStart start) {
+        Frame frame = call.frame();
+        ArgumentValues values = arguments.getFirst();
+        boolean hasRange = frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED;
+        if (!ExtremeFrame.supportsCall(call)) {
+            RangeFrameSizes range = hasRange ? Objects.requireNonNull(times).getOrCreateRange(frame) : null;
+            return new FrameBounds(frame, range, null, values, start, frameBuffer);
+        }
+        boolean keepsLargest = call.aggregate().function() == AggregateFunction.MAX;
+        ExtremeHistory deque =
+                deques.computeIfAbsent(keepsLargest ? "$max" : "$min", _ -> new ExtremeHistory(values, keepsLargest));
+        if (hasRange) {
+            deque.coverRange(frame.preceding());
+        } else {
+            deque.coverRows(frame.preceding());
+        }
+        Supplier<long[]> blockTimes =
+                hasRange ? Objects.requireNonNull(times)::getBlockTimes : () -> LongArrays.EMPTY_ARRAY;
+        return new FrameBounds(
+                frame, null, new ExtremeFrame(frame, deque, start, blockTimes), values, start, frameBuffer);
+    }
+
+    private long countRetainedRows(int keyId) {
+        long rowCount = arguments.getFirst().getHistory().getSize(keyId);
+        for (ExtremeHistory deque : deques.values()) {
+            rowCount = Math.max(rowCount, deque.countSpannedRows(keyId));
+        }
+        return rowCount;
     }
 
     private ColumnReader addColumn(OverCall call, FrameBounds bounds, Map<Computation, FrameColumn> earliestColumns) {
@@ -240,7 +308,9 @@ final class ArgumentSeries {
     private static OptionalLong findMaxPreceding(List<PhysicalOperator.StartedCall> calls, Frame.Unit unit) {
         return calls.stream()
                 .map(PhysicalOperator.StartedCall::call)
-                .filter(call -> readsEarlierRows(call) && call.frame().unit() == unit)
+                .filter(call -> readsEarlierRows(call)
+                        && !ExtremeFrame.supportsCall(call)
+                        && call.frame().unit() == unit)
                 .mapToLong(call -> call.frame().preceding())
                 .filter(preceding -> preceding != Frame.UNBOUNDED)
                 .max();

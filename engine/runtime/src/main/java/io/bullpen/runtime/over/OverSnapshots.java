@@ -126,7 +126,9 @@ final class OverSnapshots {
             KeyChanges changes = readChanges(source, keyIds, complete);
             NamedSections sections = new NamedSections(source);
             for (ArgumentSeries series : allSeries) {
-                sections.findSection(series.listCallNames()).ifPresent(section -> series.readState(section, changes));
+                sections.findSection(series.listCallNames())
+                        .ifPresent(section ->
+                                series.readState(section, changes, () -> sections.findSection(TIME_SECTION)));
             }
             if (times != null && times.hasRanges()) {
                 sections.findSection(TIME_SECTION)

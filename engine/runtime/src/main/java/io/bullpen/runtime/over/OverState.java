@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +49,12 @@ final class OverState {
     /** The same few keys arrive in every step, so they keep their dictionaries and thus their cached IDs. */
     private final Vector[] receivedKeys;
 
+    private final long longestFrameNanos;
+
     OverState(PhysicalOperator.Over plan, BlockInput input) {
         receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
         keys = new OperatorKeys(plan.keys(), input);
+        longestFrameNanos = plan.getLongestFrameNanos();
         times = hasRangeFrame(plan) ? new TimeRanges(keys, input) : null;
         timeouts = plan.keyTimeoutNanos() < plan.getLongestFrameNanos()
                 ? new KeyTimeouts(keys, plan.keyTimeoutNanos())
@@ -101,9 +105,18 @@ final class OverState {
 
     /** Returns the keys that can affect a later result, in ascending order. The plan's retention must be bounded. */
     int[] listLiveKeys() {
-        return timeouts != null
-                ? timeouts.listLiveKeys()
-                : Objects.requireNonNull(times).listLiveKeys();
+        if (timeouts != null) {
+            return timeouts.listLiveKeys();
+        }
+        long[] lastTimes = new long[keys.size()];
+        Arrays.setAll(lastTimes, Objects.requireNonNull(times)::getLastTime);
+        allSeries.forEach(series -> series.raiseLastTimes(lastTimes));
+        // The rows of later steps follow all retained ones.
+        long latestTime = Arrays.stream(lastTimes).max().orElse(0);
+        return IntStream.range(0, lastTimes.length)
+                .filter(keyId -> lastTimes[keyId] != Long.MIN_VALUE
+                        && Long.compareUnsigned(latestTime - lastTimes[keyId], longestFrameNanos) <= 0)
+                .toArray();
     }
 
     void compactDictionaries() {

@@ -8,6 +8,7 @@ import io.bullpen.data.Hashing;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -59,14 +60,61 @@ class OverOperatorTest {
     @Test
     void matchesNaiveFramesAcrossRestoresAndPlanChanges() {
         for (int seed = 0; seed < 250; seed++) {
-            new Scenario(seed, false).runSteps();
+            new Scenario(seed, Shape.SHORT_RUNS).runSteps();
         }
     }
 
     @Test
     void matchesNaiveFramesOnLongRuns() {
         for (int seed = 0; seed < 40; seed++) {
-            new Scenario(seed, true).runSteps();
+            new Scenario(seed, Shape.LONG_RUNS).runSteps();
+        }
+    }
+
+    @Test
+    void matchesNaiveFramesOnLongFrames() {
+        for (int seed = 0; seed < 24; seed++) {
+            new Scenario(seed, Shape.LONG_FRAMES).runSteps();
+        }
+    }
+
+    @Test
+    void retainsFewRowsForTheExtremesOfLongFrames() {
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.MAX, INTEGER, new Frame(Frame.Unit.RANGE, 1_000_000), 0),
+                OverPlans.createCall(AggregateFunction.MIN, INTEGER, new Frame(Frame.Unit.ROWS, 1_000_000), 0));
+        harness.feedRows(drawRows(new Random(1), 0, 100_000));
+        harness.finishStep(STEP);
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isLessThan(1_000);
+        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(10_000);
+    }
+
+    /** FIRST_VALUE stores what formats 1 to 3 stored for MIN and MAX. */
+    @Test
+    void buildsDequesFromStoredRows() {
+        Random random = new Random(1);
+        for (Frame.Unit unit : Frame.Unit.values()) {
+            StartedCall call = OverPlans.createCall(AggregateFunction.MAX, INTEGER, new Frame(unit, 5_000), 0);
+            AggregateCall storingCall = new AggregateCall(
+                    call.call().aggregate().name(), AggregateFunction.FIRST_VALUE, INTEGER, INTEGER.type());
+            OperatorHarness<OverOperator> writer = createHarness(
+                    new StartedCall(new OverCall(storingCall, call.call().frame(), 0), 0));
+            List<Map<String, Object>> rows = drawRows(random, -3, 12_000);
+            List<ByteSlice> parts = new ArrayList<>();
+            for (int first = 0; first < 9_000; first += 3_000) {
+                writer.feedRows(rows.subList(first, first + 3_000));
+                writer.finishStep(STEP);
+                parts.add(writeState(writer.getOperator()::writeDelta));
+            }
+            OperatorHarness<OverOperator> reader = createHarness(call);
+            reader.getOperator()
+                    .restoreState(
+                            parts, (_, keyCount) -> IntStream.range(0, keyCount).toArray());
+            reader.feedRows(rows.subList(9_000, rows.size()));
+            List<List<Object>> results = reader.finishStep(STEP);
+            for (int i = 0; i < results.size(); i += 97) {
+                assertThat(results.get(i).getLast()).isEqualTo(NaiveFrames.evaluateCall(call, rows, 9_000 + i));
+            }
         }
     }
 
@@ -279,6 +327,14 @@ class OverOperatorTest {
         assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(300);
     }
 
+    /** Returns a row per nanosecond, whose integers are random around a line with {@code slope}. */
+    private static List<Map<String, Object>> drawRows(Random random, long slope, int rowCount) {
+        return LongStream.range(0, rowCount)
+                .mapToObj(time -> Map.<String, Object>of(
+                        PhysicalOperator.TIME.name(), time, INTEGER.name(), slope * time + random.nextInt(10_000)))
+                .toList();
+    }
+
     private static ByteSlice writeState(Consumer<ByteWriter> writer) {
         ByteWriter state = new ByteWriter();
         writer.accept(state);
@@ -303,10 +359,17 @@ class OverOperatorTest {
 
     private record Task(OperatorHarness<OverOperator> harness, List<ByteSlice> parts) {}
 
+    private enum Shape {
+        SHORT_RUNS,
+        LONG_RUNS,
+        /** Has frames of up to 2,000 rows, and compares a sample of the results. */
+        LONG_FRAMES
+    }
+
     /** Random steps, between which calls come and go and the keys move to another number of tasks. */
     private static final class Scenario {
         private final int seed;
-        private final boolean longRuns;
+        private final Shape shape;
         private final Random random;
         private final Set<StartedCall> calls = new LinkedHashSet<>();
         private final Map<String, List<Map<String, Object>>> rowsByKey = new HashMap<>();
@@ -315,8 +378,8 @@ class OverOperatorTest {
         private double nullProbability;
         private double extremeProbability;
 
-        Scenario(int seed, boolean longRuns) {
-            this.longRuns = longRuns;
+        Scenario(int seed, Shape shape) {
+            this.shape = shape;
             this.seed = seed;
             random = new Random(Hashing.mixWord(seed));
         }
@@ -337,7 +400,7 @@ class OverOperatorTest {
         }
 
         private void runStep(int taskIndex) {
-            List<String> keys = Arrays.asList(longRuns ? "d" : null, "a", "b", "c");
+            List<String> keys = Arrays.asList(shape == Shape.SHORT_RUNS ? null : "d", "a", "b", "c");
             Collections.shuffle(keys, random);
             List<Map<String, Object>> input = new ArrayList<>();
             List<List<Object>> expected = new ArrayList<>();
@@ -345,14 +408,19 @@ class OverOperatorTest {
                 if (getOwner(key) == taskIndex) {
                     List<Map<String, Object>> keyRows = rowsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
                     int first = keyRows.size();
-                    Stream.generate(() -> drawRow(key))
-                            .limit(longRuns ? random.nextInt(80) : random.nextInt(random.nextInt(6) == 0 ? 30 : 3))
-                            .forEach(keyRows::add);
+                    Stream.generate(() -> drawRow(key)).limit(drawRunLength()).forEach(keyRows::add);
                     input.addAll(keyRows.subList(first, keyRows.size()));
                     IntStream.range(first, keyRows.size())
                             .forEach(index -> expected.add(Stream.concat(
                                             Stream.of(key),
-                                            calls.stream().map(call -> NaiveFrames.evaluateCall(call, keyRows, index)))
+                                            calls.stream()
+                                                    .limit(
+                                                            shape != Shape.LONG_FRAMES
+                                                                            || index == first
+                                                                            || random.nextInt(100) == 0
+                                                                    ? calls.size()
+                                                                    : 0)
+                                                    .map(call -> NaiveFrames.evaluateCall(call, keyRows, index)))
                                     .toList()));
                 }
             }
@@ -362,7 +430,12 @@ class OverOperatorTest {
             task.harness().setRowFilter(readKeys.equals(keys) ? null : readKeys::contains);
             expected.removeIf(row -> !readKeys.contains(row.getFirst()));
             task.harness().feedRows(input);
-            assertThat(task.harness().finishStep(STEP))
+            List<List<Object>> actual = task.harness().finishStep(STEP);
+            assertThat(actual).hasSameSizeAs(expected);
+            assertThat(IntStream.range(0, actual.size())
+                            .mapToObj(row ->
+                                    actual.get(row).subList(0, expected.get(row).size()))
+                            .toList())
                     .as("seed %d, calls %s", seed, calls)
                     .isEqualTo(expected);
             if (random.nextInt(5) == 0) {
@@ -370,6 +443,14 @@ class OverOperatorTest {
             }
             OverOperator operator = task.harness().getOperator();
             task.parts().add(writeState(task.parts().isEmpty() ? operator::writeSnapshot : operator::writeDelta));
+        }
+
+        private int drawRunLength() {
+            return switch (shape) {
+                case SHORT_RUNS -> random.nextInt(random.nextInt(6) == 0 ? 30 : 3);
+                case LONG_RUNS -> random.nextInt(80);
+                case LONG_FRAMES -> random.nextInt(random.nextBoolean() ? 600 : 8);
+            };
         }
 
         private void changePlan() {
@@ -421,7 +502,11 @@ class OverOperatorTest {
             return OverPlans.createCall(
                     function,
                     argument,
-                    new Frame(unit, unbounded ? Frame.UNBOUNDED : random.nextInt(1 << random.nextInt(7))),
+                    new Frame(
+                            unit,
+                            unbounded
+                                    ? Frame.UNBOUNDED
+                                    : random.nextInt(1 << (random.nextInt(7) + (shape == Shape.LONG_FRAMES ? 5 : 0)))),
                     timeNanos);
         }
 

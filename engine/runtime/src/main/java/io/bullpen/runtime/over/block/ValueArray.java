@@ -40,6 +40,15 @@ public final class ValueArray {
         return wide ? highWords : words;
     }
 
+    public boolean isNull(int index) {
+        return getLeadingWords()[index] == NULL_WORD;
+    }
+
+    /** Returns the high word of a value that is not NULL. */
+    public long getHighWord(int index) {
+        return wide ? highWords[index] : words[index] >> 63;
+    }
+
     /** Discards all values, and makes room for {@code capacity} of them. */
     public void reset(int capacity, boolean hasHighWords) {
         wide = hasHighWords;

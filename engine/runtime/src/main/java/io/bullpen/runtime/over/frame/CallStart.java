@@ -4,11 +4,11 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /** Hides the rows that each key had when the calls with one start time entered the plan. */
@@ -17,7 +17,7 @@ public final class CallStart {
 
     private final ArgumentValues argument;
     private final OperatorKeys keys;
-    private final RowHistory history;
+    private final IntToLongFunction retainedCounts;
     private final Supplier<Buffers> buffers;
     /** By key ID. It is emptied once no history has a hidden row. */
     private long[] hiddenCounts = {};
@@ -30,16 +30,17 @@ public final class CallStart {
         int[] visibleCounts = {};
     }
 
-    public CallStart(ArgumentValues argument) {
+    /** {@code retainedCounts} returns how many of the last rows of a key reach back to the oldest one that is stored. */
+    public CallStart(ArgumentValues argument, IntToLongFunction retainedCounts) {
         this.argument = argument;
         keys = argument.getKeys();
-        history = argument.getHistory();
+        this.retainedCounts = retainedCounts;
         buffers = keys.getBorrower().bindBuffer(Buffers.class, Buffers::new);
     }
 
     public void beginBlock() {
         while (firstAffectedKeyId < Math.min(hiddenCounts.length, keys.size())) {
-            if (countVisibleRows(firstAffectedKeyId) < history.getSize(firstAffectedKeyId)) {
+            if (retainsHiddenRows(firstAffectedKeyId)) {
                 return;
             }
             firstAffectedKeyId++;
@@ -63,10 +64,10 @@ public final class CallStart {
     public void writeState(ByteWriter target, KeyChanges changes) {
         int previous = -1;
         for (int i = 0; changes.complete() && hidesRows() && i < changes.size(); i++) {
-            int visibleCount = countVisibleRows(changes.keyIds()[i]);
-            if (visibleCount < history.getSize(changes.keyIds()[i])) {
+            int keyId = changes.keyIds()[i];
+            if (retainsHiddenRows(keyId)) {
                 target.writeVarint(i - previous);
-                target.writeVarint(visibleCount);
+                target.writeVarint(keys.getRowCount(keyId) - countHiddenRows(keyId));
                 previous = i;
             }
         }
@@ -77,12 +78,21 @@ public final class CallStart {
         int index = -1;
         for (int gap = source.readVarintAsInt(); gap != END_OF_KEYS; gap = source.readVarintAsInt()) {
             index += gap;
-            setVisibleCount(changes, index, source.readVarintAsInt());
+            setVisibleCount(changes, index, source.readVarint());
         }
     }
 
     public long getRetainedBytes() {
         return (long) hiddenCounts.length * Long.BYTES;
+    }
+
+    /** Returns the number of the first row of a key that the calls see, or less if no earlier row is retained. */
+    public long countHiddenRows(int keyId) {
+        return keyId < hiddenCounts.length ? hiddenCounts[keyId] : 0;
+    }
+
+    boolean retainsHiddenRows(int keyId) {
+        return keys.getRowCount(keyId) - countHiddenRows(keyId) < retainedCounts.applyAsLong(keyId);
     }
 
     boolean hidesRows() {
@@ -91,7 +101,7 @@ public final class CallStart {
 
     /** Returns how many of the retained rows of a key the calls see. */
     int countVisibleRows(int keyId) {
-        return limitToVisibleRows(keyId, history.getSize(keyId));
+        return limitToVisibleRows(keyId, argument.getHistory().getSize(keyId));
     }
 
     /** Returns {@link #countVisibleRows} for each run of the block. */
@@ -110,13 +120,12 @@ public final class CallStart {
     }
 
     private int limitToVisibleRows(int keyId, int retainedCount) {
-        long hiddenCount = keyId < hiddenCounts.length ? hiddenCounts[keyId] : 0;
-        return (int) Math.min(retainedCount, keys.getRowCount(keyId) - hiddenCount);
+        return (int) Math.min(retainedCount, keys.getRowCount(keyId) - countHiddenRows(keyId));
     }
 
-    private void setVisibleCount(KeyChanges changes, int index, int visibleCount) {
+    private void setVisibleCount(KeyChanges changes, int index, long visibleCount) {
         int keyId = changes.keyIds()[index];
-        if (changes.isSelected(index) && visibleCount < history.getSize(keyId)) {
+        if (changes.isSelected(index) && visibleCount < retainedCounts.applyAsLong(keyId)) {
             hiddenCounts = LongArrays.grow(hiddenCounts, keys.size());
             hiddenCounts[keyId] = keys.getRowCount(keyId) - visibleCount;
             firstAffectedKeyId = Math.min(firstAffectedKeyId, keyId);

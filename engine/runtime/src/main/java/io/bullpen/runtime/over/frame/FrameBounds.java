@@ -15,6 +15,7 @@ public final class FrameBounds {
     private final int rowLimit;
 
     private final @Nullable RangeFrameSizes range;
+    private final @Nullable ExtremeFrame extremeFrame;
     private final ArgumentValues argument;
     private final CallStart start;
     private final Supplier<Frames> frameBuffer;
@@ -22,25 +23,34 @@ public final class FrameBounds {
     /**
      * Creates the bounds of a call of {@code argument}.
      *
-     * @param range null unless {@code frame} is a bounded RANGE frame
+     * @param range null unless {@code frame} is a bounded RANGE frame whose rows are retained
+     * @param extremeFrame null unless the call reads a deque
      * @param frameBuffer may be shared with other calls, because frames are not used after they have been computed
      */
     public FrameBounds(
             Frame frame,
             @Nullable RangeFrameSizes range,
+            @Nullable ExtremeFrame extremeFrame,
             ArgumentValues argument,
             CallStart start,
             Supplier<Frames> frameBuffer) {
         this.range = range;
+        this.extremeFrame = extremeFrame;
         this.argument = argument;
         this.start = start;
         this.frameBuffer = frameBuffer;
         unbounded = frame.preceding() == Frame.UNBOUNDED;
-        rowLimit = unbounded || range != null ? Integer.MAX_VALUE : Math.toIntExact(frame.preceding() + 1);
+        rowLimit = unbounded || range != null || extremeFrame != null
+                ? Integer.MAX_VALUE
+                : Math.toIntExact(frame.preceding() + 1);
     }
 
     public boolean isUnbounded() {
         return unbounded;
+    }
+
+    public @Nullable ExtremeFrame getExtremeFrame() {
+        return extremeFrame;
     }
 
     /** Returns an upper bound of the size of any bounded frame so far. */
@@ -50,7 +60,16 @@ public final class FrameBounds {
 
     /** Returns the number of runs of the block for which {@link #differsFrom} is true, and writes them to {@code target}. */
     public int listDifferingRuns(FrameBounds earlier, int[] target) {
-        int runCount = start.hidesRows() ? argument.getKeys().getRuns().getCount() : 0;
+        KeyRuns runs = argument.getKeys().getRuns();
+        int runCount = start.hidesRows() ? runs.getCount() : 0;
+        if (extremeFrame != null) {
+            int count = 0;
+            for (int run = 0; run < runCount; run++) {
+                target[count] = run;
+                count += start.retainsHiddenRows(runs.getKeyId(run)) ? 1 : 0;
+            }
+            return count;
+        }
         int[] visibleCounts = start.getVisibleCounts();
         int[] earlierCounts = earlier.start.getVisibleCounts();
         int[] rangeSizes = range != null ? range.getPreviousSizes() : null;
@@ -63,9 +82,12 @@ public final class FrameBounds {
         return count;
     }
 
-    /** Returns true if a run of the block has other frames than under {@code earlier}, which has an earlier start time. */
+    /** Returns true if a run of the block may have other frames than under {@code earlier}, which has an earlier start time. */
     public boolean differsFrom(FrameBounds earlier, KeyRuns runs, int run) {
-        return start.hidesRows() && getPreviousSize(runs, run) != earlier.getPreviousSize(runs, run);
+        return start.hidesRows()
+                && (extremeFrame != null
+                        ? start.retainsHiddenRows(runs.getKeyId(run))
+                        : getPreviousSize(runs, run) != earlier.getPreviousSize(runs, run));
     }
 
     /** Returns the size of the bounded frame that precedes a run of the block. */

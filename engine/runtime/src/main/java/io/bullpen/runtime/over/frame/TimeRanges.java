@@ -12,12 +12,10 @@ import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** The event times of each key, from which the peers of a row and the starts of its RANGE frames follow. */
 public final class TimeRanges {
@@ -54,13 +52,17 @@ public final class TimeRanges {
                         range -> new RangeFrameSizes(range.precedingNanos(), new WindowGrid(range.window()), times));
     }
 
-    /** Returns false if all RANGE frames are unbounded, so that no time is retained. */
+    /** Returns false if no RANGE frame needs the time of each of its rows. */
     public boolean hasRanges() {
         return !rangesByLength.isEmpty();
     }
 
     public HistoryCodec getCodec() {
         return codec;
+    }
+
+    public long[] getBlockTimes() {
+        return times.getBlock().getWords();
     }
 
     /** Returns false if no two rows of the block have the same key and time. */
@@ -97,21 +99,9 @@ public final class TimeRanges {
         }
     }
 
-    /** Returns the keys with a row that can be in the frame of a later step, whose rows follow all retained ones. */
-    public int[] listLiveKeys() {
-        int[] keyIds = IntStream.range(0, keys.size())
-                .filter(keyId -> history.getSize(keyId) > 0)
-                .toArray();
-        long[] lastTimes = new long[keyIds.length];
-        for (int i = 0; i < keyIds.length; i++) {
-            lastTimes[i] = history.getWord(keyIds[i], 1);
-        }
-        long latestTime = Arrays.stream(lastTimes).max().orElse(0);
-        long precedingNanos = rangesByLength.lastKey();
-        return IntStream.range(0, keyIds.length)
-                .filter(i -> Long.compareUnsigned(latestTime - lastTimes[i], precedingNanos) <= 0)
-                .map(i -> keyIds[i])
-                .toArray();
+    /** Returns the time of a key's last retained row, or {@code Long.MIN_VALUE} if it has none. */
+    public long getLastTime(int keyId) {
+        return history.getSize(keyId) == 0 ? Long.MIN_VALUE : history.getWord(keyId, 1);
     }
 
     public int countRetainedRows(int keyId) {

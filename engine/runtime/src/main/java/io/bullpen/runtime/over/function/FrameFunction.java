@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.frame.ExtremeFrame;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
@@ -25,6 +26,10 @@ abstract class FrameFunction {
             return new AccumulatorTable(call, arguments);
         }
         ArgumentValues argument = arguments.getFirst();
+        ExtremeFrame extremeFrame = bounds.getExtremeFrame();
+        if (extremeFrame != null) {
+            return new DequeExtreme(argument, extremeFrame);
+        }
         AggregateCall aggregate = call.aggregate();
         return switch (aggregate.function()) {
             case COUNT, SUM, AVG -> {

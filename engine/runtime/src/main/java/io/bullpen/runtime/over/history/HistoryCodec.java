@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  */
 public final class HistoryCodec {
     /** A chunk ends with the key that reaches this many rows, so this is part of the format. */
-    private static final int CHUNK_ROWS = 4096;
+    static final int CHUNK_ROWS = 4096;
 
     private final ArgumentValues argument;
     private final RowHistory history;
@@ -55,6 +55,11 @@ public final class HistoryCodec {
     /** Reads a snapshot or delta, after which each key retains as many rows as it did in the writer. */
     public void readRows(ByteReader source, KeyChanges changes) {
         readChunks(source, changes, false);
+    }
+
+    /** Returns a decoder of a snapshot or delta that leaves the history unchanged. */
+    public StoredRows openRows(ByteReader source, KeyChanges changes) {
+        return new StoredRows(source, changes, chunkBuffer.get());
     }
 
     /** Reads the snapshot of a writer that saw only later rows. Earlier ones stay, unless it has discarded some. */
