@@ -6,48 +6,43 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
-import io.bullpen.plan.table.StreamTable;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
 public final class IdleMonitor {
+    /** The longest time between two listings of a stream's offsets, and between two advances that results wait for. */
     static final int POLL_MILLIS = 1000;
+
+    /** The readers' reports cost no request, and date the last record of a partition more precisely than the listings. */
+    private static final int REPORT_POLL_MILLIS = 100;
+
+    /** An advance does not wait longer for the last records of the inputs that it follows. */
+    private static final int SCAN_TIMEOUT_MILLIS = 250;
 
     /** The pause after an update, as a multiple of its duration. Slow updates would otherwise starve statements and readers. */
     private static final int UPDATE_PAUSE_FACTOR = 3;
 
     private static final int MAX_UPDATE_PAUSE_MILLIS = 15_000;
 
+    /** Each advance is a catalog transaction, so those that no result waits for are this fraction of the idle time apart. */
+    private static final int IDLE_TIME_PER_INTERVAL = 20;
+
+    private static final int MAX_INTERVAL_MILLIS = 60_000;
+
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
-    private final Map<StreamTable, StreamState> statesByTable = new HashMap<>();
-
-    /** A stream has at most one listing and one update in progress, and waits for no other stream. */
-    private final class StreamState {
-        final IdlePartitions partitions = new IdlePartitions(term);
-        final OutageTracker outages = new OutageTracker(term);
-        CompletableFuture<?> listing = CompletableFuture.allOf();
-        CompletableFuture<?> update = CompletableFuture.allOf();
-        long nextUpdateMillis = Long.MIN_VALUE;
-
-        void deferNextUpdate(long durationMillis) {
-            nextUpdateMillis =
-                    term.getElapsedMillis() + Math.min(UPDATE_PAUSE_FACTOR * durationMillis, MAX_UPDATE_PAUSE_MILLIS);
-        }
-
-        long listingMillis = Long.MIN_VALUE;
-    }
+    private final Map<String, StreamProgress> progressByTable = new HashMap<>();
+    private final Map<String, StreamPoller> pollersByTable = new HashMap<>();
 
     public IdleMonitor(ClusterControl control, LogService log, Scope term) {
         this.control = control;
@@ -56,80 +51,209 @@ public final class IdleMonitor {
     }
 
     public void start() {
+        startPollers();
         // A new leader cannot know whether an outage has just ended.
-        for (StreamEntry stream : listMonitoredStreams()) {
-            getState(stream).outages.onOutageEnd(0);
+        pollersByTable.values().forEach(poller -> poller.outages.onOutageEnd(0));
+        term.schedulePeriodically(POLL_MILLIS, this::startPollers);
+    }
+
+    private void startPollers() {
+        Catalog catalog = control.getCatalog();
+        progressByTable.values().removeIf(progress -> !isCurrent(catalog, progress));
+        for (StreamEntry stream : catalog.streams().values()) {
+            String table = stream.table().name();
+            if (stream.timing().idleTimeoutNanos() != null && !pollersByTable.containsKey(table)) {
+                var poller = new StreamPoller(new StreamProgress(stream, log, term));
+                progressByTable.put(table, poller.progress);
+                pollersByTable.put(table, poller);
+                poller.pollStream();
+            }
         }
-        term.schedulePeriodically(POLL_MILLIS, () -> {
-            List<StreamEntry> streams = listMonitoredStreams();
-            statesByTable
-                    .keySet()
-                    .retainAll(streams.stream().map(StreamEntry::table).toList());
-            streams.forEach(stream -> pollStream(stream, getState(stream)));
-        });
     }
 
-    private List<StreamEntry> listMonitoredStreams() {
-        return control.getCatalog().streams().values().stream()
-                .filter(stream -> stream.timing().idleTimeoutNanos() != null)
-                .toList();
+    private static boolean isCurrent(Catalog catalog, StreamProgress progress) {
+        StreamEntry latest = catalog.streams().get(progress.getStream().table().name());
+        return latest != null && latest.topicId().equals(progress.getStream().topicId());
     }
 
-    private StreamState getState(StreamEntry stream) {
-        return statesByTable.computeIfAbsent(stream.table(), _ -> new StreamState());
+    private StreamProgress observeStream(String table) {
+        Catalog catalog = control.getCatalog();
+        StreamProgress progress = progressByTable.compute(
+                table,
+                (_, known) -> known != null && isCurrent(catalog, known)
+                        ? known
+                        : new StreamProgress(catalog.getStream(table), log, term));
+        progress.observeReaders(catalog, control.getStatus());
+        return progress;
     }
 
-    private void pollStream(StreamEntry stream, StreamState state) {
-        if (state.listing.isDone() && term.getElapsedMillis() >= state.listingMillis + log.getPollDelayMillis(0)) {
-            state.listingMillis = term.getElapsedMillis();
-            String topic = stream.table().topic();
+    /** A stream has at most one listing and one update in progress, and waits for no other stream. */
+    private final class StreamPoller {
+        private final StreamProgress progress;
+        private final String table;
+        private final OutageTracker outages = new OutageTracker(term);
+        private CompletableFuture<?> listing = CompletableFuture.allOf();
+        private CompletableFuture<?> update = CompletableFuture.allOf();
+        private long listingMillis = Long.MIN_VALUE;
+        private long nextUpdateMillis = Long.MIN_VALUE;
+        private long lastDurationMillis;
+        private long lastAdvanceMillis;
+        private long lastActivityMillis = term.getElapsedMillis();
+
+        StreamPoller(StreamProgress progress) {
+            this.progress = progress;
+            table = progress.getStream().table().name();
+        }
+
+        void pollStream() {
+            if (!tryObserveReaders()) {
+                pollersByTable.remove(table);
+                return;
+            }
+            if (listing.isDone() && isListingDue()) {
+                listOffsets();
+            }
+            term.schedule(REPORT_POLL_MILLIS, this::pollStream);
+        }
+
+        /** Returns false if the stream has been dropped or replaced, or has no timeout any more. */
+        private boolean tryObserveReaders() {
+            Catalog catalog = control.getCatalog();
+            if (!isCurrent(catalog, progress)
+                    || catalog.getStream(table).timing().idleTimeoutNanos() == null) {
+                return false;
+            }
+            progress.observeReaders(catalog, control.getStatus());
+            return true;
+        }
+
+        private boolean isListingDue() {
+            long timeoutMillis = progress.getTimeoutMillis();
+            long intervalMillis =
+                    progress.hasSilentPartition() ? Math.min(POLL_MILLIS, timeoutMillis / 2) : POLL_MILLIS;
+            boolean hasTimeout = progress.getPartitions().hasTimeoutSince(listingMillis, timeoutMillis);
+            return term.getElapsedMillis() >= listingMillis + log.getPollDelayMillis(hasTimeout ? 0 : intervalMillis);
+        }
+
+        private void listOffsets() {
+            listingMillis = term.getElapsedMillis();
+            String topic = progress.getStream().table().topic();
             // Without enough in-sync replicas, Kafka lists offsets but refuses the producers' records.
             CompletableFuture<Optional<TopicDescription>> inSync =
                     log.describeTopic(topic).thenApply(found -> found.filter(TopicDescription::inSync));
-            CompletableFuture<List<OffsetRange>> listing =
+            CompletableFuture<List<OffsetRange>> listed =
                     log.listOffsets(topic).thenCombine(inSync, (offsets, _) -> offsets);
-            state.listing = listing;
-            term.whenDone(
-                    listing,
-                    offsets -> {
-                        inSync.join().ifPresent(found -> state.outages.onAnswer(found));
-                        if (inSync.join().isEmpty() || state.outages.isRecovering()) {
-                            state.partitions.restartTimeouts();
-                        } else if (state.update.isDone()) {
-                            state.update = checkStream(stream, state, offsets);
-                        }
-                    },
-                    _ -> state.outages.onOutageEnd(0));
+            listing = listed;
+            term.whenDone(listed, offsets -> onListing(inSync.join(), offsets), _ -> {
+                outages.onOutageEnd(0);
+                progress.getPartitions().restartTimeouts();
+            });
         }
-    }
 
-    private CompletableFuture<Catalog> checkStream(StreamEntry stream, StreamState state, List<OffsetRange> offsets) {
-        StreamTable table = stream.table();
-        List<Integer> dataflowIds = new ArrayList<>();
-        List<TaskStatus.PartitionStatus> reports = new ArrayList<>();
-        for (DataflowEntry dataflow : control.getCatalog().listDataflows(table.name())) {
-            dataflowIds.add(dataflow.id());
-            control.getStatus().listTasks(dataflow).forEach(task -> reports.addAll(task.partitions()));
+        private void onListing(Optional<TopicDescription> inSync, List<OffsetRange> offsets) {
+            inSync.ifPresent(outages::onAnswer);
+            progress.getPartitions().observeEnds(offsets);
+            if (inSync.isEmpty() || outages.isRecovering()) {
+                progress.getPartitions().restartTimeouts();
+            } else if (update.isDone()
+                    && term.getElapsedMillis() >= nextUpdateMillis
+                    && tryObserveReaders()
+                    && offsets.size() == progress.getStream().partitionCount()
+                    && progress.hasSilentPartition()) {
+                update = scanInputs(offsets).thenComposeAsync(_ -> recordDueAdvances(), term);
+            }
         }
-        List<SourcePoint> advances = state.partitions.computeAdvances(stream, offsets, reports);
-        long startMillis = term.getElapsedMillis();
-        if (advances.isEmpty() || startMillis < state.nextUpdateMillis) {
-            return CompletableFuture.completedFuture(control.getCatalog());
+
+        private IdleAdvances createAdvances() {
+            return new IdleAdvances(
+                    control.getCatalog(), progress, IdleMonitor.this::observeStream, term.getEpochNanos());
         }
-        // Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late.
-        return control.updateCatalog(
-                        new ClusterControl.Hold.Readers(table.name()),
-                        (catalog, _) -> log.listOffsets(table.topic()).thenApply(latest -> {
-                            List<SourcePoint> confirmed = advances.stream()
-                                    .filter(point -> point.offset()
-                                            == latest.get(point.partition()).end())
-                                    .toList();
-                            boolean sameTable = dataflowIds.stream()
-                                    .anyMatch(id -> catalog.dataflows().containsKey(id));
-                            return sameTable
-                                    ? List.of(new CatalogChange.AdvanceWatermarks(table.name(), confirmed))
-                                    : List.of();
-                        }))
-                .whenCompleteAsync((_, _) -> state.deferNextUpdate(term.getElapsedMillis() - startMillis), term);
+
+        private CompletableFuture<?> scanInputs(List<OffsetRange> offsets) {
+            Catalog catalog = control.getCatalog();
+            CompletableFuture<?> scans;
+            if (progress.findActiveWatermarks().isPresent()) {
+                lastActivityMillis = term.getElapsedMillis();
+                scans = progress.scanTails(catalog);
+            } else {
+                scans = progress.getClock()
+                        .observeSilence(
+                                progress.getStream(),
+                                offsets,
+                                progress.findHighestNanos(),
+                                progress.getPartitions().getArrivalMillis());
+                for (StreamProgress other : createAdvances().listOtherStreams()) {
+                    if (other.findActiveWatermarks().isPresent()) {
+                        scans = CompletableFuture.allOf(scans, other.scanTails(catalog));
+                    }
+                }
+            }
+            CompletableFuture<?> finished = scans.handle((_, _) -> null);
+            if (!finished.isDone()) {
+                term.schedule(SCAN_TIMEOUT_MILLIS, () -> finished.complete(null));
+            }
+            return finished;
+        }
+
+        private CompletableFuture<?> recordDueAdvances() {
+            if (!tryObserveReaders()) {
+                return CompletableFuture.allOf();
+            }
+            IdleAdvances candidates = createAdvances();
+            boolean silent = progress.findActiveWatermarks().isEmpty();
+            long nowMillis = term.getElapsedMillis();
+            long idleMillis = nowMillis
+                    - Math.max(
+                            lastActivityMillis,
+                            progress.getPartitions().getArrivalMillis().orElse(0));
+            long intervalMillis = Math.min(idleMillis / IDLE_TIME_PER_INTERVAL, MAX_INTERVAL_MILLIS);
+            if (silent && nowMillis - lastAdvanceMillis < intervalMillis && !candidates.hasPendingResults()) {
+                return CompletableFuture.allOf();
+            }
+            List<SourcePoint> advances = candidates.listAdvances();
+            if (advances.isEmpty()) {
+                return CompletableFuture.allOf();
+            }
+            lastAdvanceMillis = nowMillis;
+            return recordAdvances(advances)
+                    .thenRunAsync(
+                            () -> {
+                                if (silent) {
+                                    progress.getClock()
+                                            .onAdvance(advances.getFirst().watermarkNanos());
+                                }
+                            },
+                            term);
+        }
+
+        /** Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late. */
+        private CompletableFuture<Catalog> recordAdvances(List<SourcePoint> advances) {
+            StreamEntry stream = progress.getStream();
+            List<Integer> dataflowIds = control.getCatalog().listDataflows(table).stream()
+                    .map(DataflowEntry::id)
+                    .toList();
+            var heldMillis = new AtomicLong(term.getElapsedMillis());
+            ClusterControl.Update confirmation = (catalog, _) -> {
+                heldMillis.set(term.getElapsedMillis());
+                return log.listOffsets(stream.table().topic()).thenApply(latest -> {
+                    List<SourcePoint> confirmed = advances.stream()
+                            .filter(point -> point.offset()
+                                    == latest.get(point.partition()).end())
+                            .toList();
+                    boolean sameTable = dataflowIds.stream()
+                            .anyMatch(id -> catalog.dataflows().containsKey(id));
+                    return sameTable ? List.of(new CatalogChange.AdvanceWatermarks(table, confirmed)) : List.of();
+                });
+            };
+            return control.updateCatalog(new ClusterControl.Hold.Readers(table), confirmation)
+                    .whenCompleteAsync((_, _) -> deferNextUpdate(term.getElapsedMillis() - heldMillis.get()), term);
+        }
+
+        /** Neither one slow update nor the wait for a recovery, which blocks nothing else, delays the next update. */
+        private void deferNextUpdate(long durationMillis) {
+            long pauseMillis = UPDATE_PAUSE_FACTOR * Math.min(durationMillis, lastDurationMillis);
+            nextUpdateMillis = term.getElapsedMillis() + Math.min(pauseMillis, MAX_UPDATE_PAUSE_MILLIS);
+            lastDurationMillis = durationMillis;
+        }
     }
 }
