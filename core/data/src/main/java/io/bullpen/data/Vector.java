@@ -250,6 +250,9 @@ public final class Vector {
             case DOUBLE -> Double.longBitsToDouble(word);
             case VARCHAR -> getDictionary().getString((int) word);
             case DECIMAL -> {
+                if (getHighWord(row) == word >> 63) {
+                    yield BigDecimal.valueOf(word, type.scale());
+                }
                 ByteBuffer bytes =
                         ByteBuffer.allocate(16).putLong(getHighWord(row)).putLong(word);
                 yield new BigDecimal(new BigInteger(bytes.array()), type.scale());

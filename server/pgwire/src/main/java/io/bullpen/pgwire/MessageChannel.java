@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> {
     private static final Logger LOGGER = LoggerFactory.getLogger(MessageChannel.class);
-    private static final int MAX_QUEUED_BYTES = 1 << 20;
+    private static final int MAX_QUEUED_BYTES = 32 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 

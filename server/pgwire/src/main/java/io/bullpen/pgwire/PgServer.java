@@ -23,7 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a {@link SqlService} to PostgreSQL clients. */
 public final class PgServer implements AutoCloseable {
-    private static final int MAX_CONNECTIONS = 1_000;
+    /** Covers the queued messages, the small statements and the unsent output of one connection. */
+    private static final long CONNECTION_BYTES = 192 << 10;
+
+    private static final int MAX_CONNECTIONS =
+            Math.clamp(Runtime.getRuntime().maxMemory() / CONNECTION_BYTES, 1_000, 100_000);
+
+    /** Holds the clients that reconnect at once after a failover. The kernel may allow fewer. */
+    private static final int ACCEPT_BACKLOG = 16_384;
+
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final EventLoopGroup eventLoops;
@@ -41,11 +49,14 @@ public final class PgServer implements AutoCloseable {
      * @throws UncheckedIOException with a message for the user, if the address cannot be bound
      */
     public static PgServer start(InetSocketAddress address, SqlService service, @Nullable Authenticator authenticator) {
-        EventLoopGroup eventLoops =
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("pgwire"), NioIoHandler.newFactory());
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+                Runtime.getRuntime().availableProcessors(),
+                new DefaultThreadFactory("pgwire"),
+                NioIoHandler.newFactory());
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ConnectionInitializer(service, authenticator))
                 .bind(address)
@@ -98,7 +109,8 @@ public final class PgServer implements AutoCloseable {
             if (connectionCount.incrementAndGet() > MAX_CONNECTIONS) {
                 channel.write(BackendMessage.ofFatalError(new QueryException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "the coordinator has %d SQL connections; close some first".formatted(MAX_CONNECTIONS))));
+                        "the coordinator has %d SQL connections; close some, or give it a larger heap"
+                                .formatted(MAX_CONNECTIONS))));
                 channel.getMemory().close();
                 channel.flushAndClose();
                 return;

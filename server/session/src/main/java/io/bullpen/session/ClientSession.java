@@ -215,7 +215,7 @@ final class ClientSession implements SqlSession {
             case Statement.Unlisten _ -> Execution.withoutRows(() -> new Result.Completion("UNLISTEN"));
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
-            case Statement.Subscribe subscribe -> reads.getSelects().prepareSubscribe(subscribe);
+            case Statement.Subscribe subscribe -> reads.getSubscriptions().prepareSubscribe(subscribe);
             case Statement.ExplainResult explain -> reads.getSelects().prepareExplainResult(explain);
             case Statement.CompareQuery compare -> reads.getSelects().prepareCompare(compare);
             case Statement.DeclareCursor declare ->

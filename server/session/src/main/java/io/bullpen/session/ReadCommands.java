@@ -19,8 +19,15 @@ final class ReadCommands {
     private final Namespace namespace;
     private final SessionSettings settings;
     private final SelectCommands selects;
+    private final SubscribeCommands subscriptions;
 
-    ReadCommands(ClusterControl control, Namespace namespace, SessionSettings settings, SelectCommands selects) {
+    ReadCommands(
+            ClusterControl control,
+            Namespace namespace,
+            SessionSettings settings,
+            SelectCommands selects,
+            SubscribeCommands subscriptions) {
+        this.subscriptions = subscriptions;
         this.control = control;
         this.namespace = namespace;
         this.settings = settings;
@@ -36,6 +43,10 @@ final class ReadCommands {
         return new Execution(
                 SystemCatalog.describeColumns(sql, context),
                 () -> new Result.Rows(selects.openComputedRows(SystemCatalog.readRows(sql, context))));
+    }
+
+    SubscribeCommands getSubscriptions() {
+        return subscriptions;
     }
 
     SelectCommands getSelects() {

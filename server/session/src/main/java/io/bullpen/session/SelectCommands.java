@@ -6,13 +6,10 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
-import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.data.SqlType;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
@@ -30,9 +27,9 @@ import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.MemoryCharge;
+import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
-import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -42,13 +39,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** {@code SELECT}, {@code SUBSCRIBE}, {@code EXPLAIN RESULT} and {@code COMPARE QUERY}: chooses the source of their rows. */
+/** {@code SELECT},  {@code EXPLAIN RESULT} and {@code COMPARE QUERY}: chooses the source of their rows. */
 final class SelectCommands {
     private static final int TOPIC_READER_MEBIBYTES = 2;
     private static final int SORT_MEBIBYTES = 32;
@@ -104,32 +100,6 @@ final class SelectCommands {
             reservation.accept(REFERENCE_ROUNDING_BYTES
                     + rows.stream().mapToLong(MemoryCharge::estimateBytes).sum());
             return ResultCursor.of(rows);
-        });
-    }
-
-    Execution prepareSubscribe(Statement.Subscribe statement) {
-        QueryEntry entry = CatalogLookup.requireQuery(control.getCatalog(), statement.query());
-        List<Column> columns = CommittedRows.listColumns(entry.query());
-        Expression filter = statement.filter() == null
-                ? null
-                : QueryTranslator.translateExpression(statement.filter(), statement.query(), columns, SqlType.BOOLEAN);
-        String position = Objects.requireNonNullElse(statement.position(), "latest");
-        String sql = "SUBSCRIBE " + SqlScript.quoteIdentifier(statement.query())
-                + (statement.filter() == null
-                        ? ""
-                        : " WHERE " + statement.filter().text());
-        return new Execution(CommittedRows.listSubscriptionColumns(columns), () -> {
-            CommittedRows committed = CommittedRows.openSubscription(log, control, entry, position);
-            ResultCursor<List<@Nullable Object>> rows;
-            try {
-                rows = budget.openCursor(TOPIC_READER_MEBIBYTES, () -> committed);
-            } catch (QueryException refusal) {
-                committed.close();
-                throw refusal;
-            }
-            return new Result.Rows(
-                    filter == null ? rows : LocalSelect.filterRows(rows, columns, filter),
-                    new Result.Subscription(statement.query(), sql, committed.formatPosition()));
         });
     }
 

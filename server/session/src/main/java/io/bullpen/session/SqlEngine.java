@@ -9,6 +9,8 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.session.fanout.ResultFeeds;
+import io.bullpen.session.value.ReadBudget;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -21,6 +23,7 @@ public final class SqlEngine implements SqlService {
     private final Namespace namespace;
     private final CatalogEditor editor;
     private final LogService log;
+    private final ResultFeeds feeds;
     private final InstantSource clock;
     private final boolean authenticated;
     private final Lock applyLock = new ReentrantLock(true);
@@ -40,6 +43,7 @@ public final class SqlEngine implements SqlService {
         this.log = log;
         this.clock = clock;
         this.namespace = namespace;
+        this.feeds = new ResultFeeds(control, log, readBudget);
         this.editor =
                 new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread, GroupChooser.DEFAULT);
     }
@@ -62,7 +66,8 @@ public final class SqlEngine implements SqlService {
                         control,
                         namespace,
                         settings,
-                        new SelectCommands(control, log, namespace, clock, readBudget, notices)),
+                        new SelectCommands(control, log, namespace, clock, readBudget, notices),
+                        new SubscribeCommands(feeds)),
                 writes,
                 new ProjectCommands(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.value.MemoryCharge;
+import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.SqlText;
 import java.time.Instant;

@@ -15,6 +15,7 @@ import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
+import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -231,8 +232,8 @@ class ReadStatementsTest extends SessionFixture {
     @Test
     void sendsNoRowToDroppedUser() throws InterruptedException {
         execute("CREATE USER ann PASSWORD 'secret'");
-        SqlEngine engine = new SqlEngine(control, log, Namespace.DEFAULT, InstantSource.system(), true);
-        try (SqlSession session = engine.openSession("ann", notices::add)) {
+        SqlEngine secured = new SqlEngine(control, log, Namespace.DEFAULT, InstantSource.system(), true);
+        try (SqlSession session = secured.openSession("ann", notices::add)) {
             var rows = (Result.Rows) session.parseCommands("SUBSCRIBE q")
                     .getFirst()
                     .prepareExecution()

@@ -50,9 +50,8 @@ abstract class SessionFixture {
     final List<String> notices = new ArrayList<>();
     final List<String> logCalls = new CopyOnWriteArrayList<>();
     volatile Runnable logCallListener = () -> {};
-    private final SqlSession session = new SqlEngine(
-                    control, log, Namespace.DEFAULT, () -> Instant.ofEpochMilli(simulator.getEpochMillis()))
-            .openSession("analyst", notices::add);
+    final SqlEngine engine = createEngine();
+    private final SqlSession session = engine.openSession("analyst", notices::add);
 
     SessionFixture() {
         topics.ensureTopic("trades", 2);
@@ -61,6 +60,10 @@ abstract class SessionFixture {
     /** Converts milliseconds after the start of the simulation, 2027-01-08 00:00:00, to epoch nanoseconds. */
     static long toNanos(long relativeMillis) {
         return (Simulator.START_EPOCH_MILLIS + relativeMillis) * 1_000_000;
+    }
+
+    SqlEngine createEngine() {
+        return new SqlEngine(control, log, Namespace.DEFAULT, () -> Instant.ofEpochMilli(simulator.getEpochMillis()));
     }
 
     void appendTrade(int partition, long relativeMillis) {

@@ -8,6 +8,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.sql.ValueText;
 import java.io.IOException;
@@ -39,8 +40,16 @@ final class ConvertingDecoder {
                 DataFormat.JSON);
     }
 
-    /** Returns a mutable list of the values. */
-    List<@Nullable Object> decodeRow(ByteSlice value) {
+    /** Stores the values in {@code row} of {@code targets}. */
+    void decodeInto(ByteSlice value, Vector[] targets, int row) {
+        List<@Nullable Object> values = decodeRow(value);
+        for (int index = 0; index < targets.length; index++) {
+            targets[index].ensureCapacity(row + 1);
+            targets[index].setObject(row, values.get(index));
+        }
+    }
+
+    private List<@Nullable Object> decodeRow(ByteSlice value) {
         List<@Nullable Object> row = unchangedColumns.decodeRow(value);
         Map<String, Member> members = readChangedMembers(value);
         for (int index = 0; index < columns.size(); index++) {

@@ -36,16 +36,21 @@ final class ResultDecoder {
         for (Vector vector : vectors) {
             vector.reset(1);
         }
-        String problem = decoder.decodeRow(value.array(), value.offset(), value.length(), vectors, 0);
-        if (problem != null) {
-            throw new QueryException(
-                    SqlState.DATA_CORRUPTED,
-                    "a record of the result topic does not have the query's current columns: " + problem);
-        }
+        decodeInto(value, vectors, 0);
         List<@Nullable Object> row = new ArrayList<>();
         for (Vector vector : vectors) {
             row.add(vector.getObject(0));
         }
         return row;
+    }
+
+    /** Stores the values in {@code row} of {@code targets}. */
+    void decodeInto(ByteSlice value, Vector[] targets, int row) {
+        String problem = decoder.decodeRow(value.array(), value.offset(), value.length(), targets, row);
+        if (problem != null) {
+            throw new QueryException(
+                    SqlState.DATA_CORRUPTED,
+                    "a record of the result topic does not have the query's current columns: " + problem);
+        }
     }
 }

@@ -19,9 +19,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The definitions that write the result topic of {@code entry}: those that it replaced, itself and its replacements. */
-record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
+public record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
     /** Returns true if the query is dropped and its last rows are committed. */
-    boolean areFinished() {
+    public boolean areFinished() {
         return listWriters().allMatch(this::isFinished);
     }
 
@@ -44,12 +44,12 @@ record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
     }
 
     /** Returns the ID of the last definition whose records the columns of {@code entry} would misread, or 0. */
-    int findIncompatibleId() {
+    public int findIncompatibleId() {
         return listIncompatibleIds().max().orElse(0);
     }
 
     /** Throws if an incompatible definition can still write or, with {@code includesHistory}, ever could. */
-    void requireCompatible(boolean includesHistory) {
+    public void requireCompatible(boolean includesHistory) {
         if (listIncompatibleIds()
                 .anyMatch(id -> includesHistory
                         || listWriters().anyMatch(writer -> writer.query().id() == id && !isFinished(writer)))) {
@@ -62,11 +62,10 @@ record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
      * local catalog cannot show that, because the records may overtake it on a deposed leader.
      *
      * @param nextId the {@link Catalog#nextId} below which all definitions have been checked
-     * @param hasNewRecords false if an earlier call followed the commit of all fetched records
+     * @param catalog has every update that preceded the commit of the fetched records
      * @return the {@code nextId} of the next call
      */
-    int checkSuccessors(int nextId, boolean hasNewRecords) throws InterruptedException {
-        Catalog catalog = hasNewRecords ? Topic.awaitResponse(control.readLatestCatalog()) : control.getCatalog();
+    int checkSuccessors(int nextId, Catalog catalog) {
         if (findIncompatibleId() > entry.query().id()) {
             throw createReplacementError();
         }
@@ -82,6 +81,13 @@ record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
                             .formatted(entry.query().name(), entry.topic()));
         }
         return catalog.nextId();
+    }
+
+    public QueryException createDropError() {
+        return new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "query \"%s\" has been dropped or suspended; see SHOW QUERIES"
+                        .formatted(entry.query().name()));
     }
 
     private QueryException createReplacementError() {

@@ -12,13 +12,49 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 
 /** A topic as it was when a statement started. {@code offsets} has the range of each partition. */
-record Topic(LogService log, String name, String id, boolean logAppendTime, List<OffsetRange> offsets) {
-    static Topic describeTopic(LogService log, String name) throws InterruptedException {
-        TopicDescription description = awaitResponse(log.describeTopic(name))
-                .orElseThrow(() -> new QueryException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "topic \"%s\" has been deleted".formatted(name)));
-        return new Topic(
-                log, name, description.id(), description.logAppendTime(), awaitResponse(log.listOffsets(name)));
+public record Topic(LogService log, String name, String id, boolean logAppendTime, List<OffsetRange> offsets) {
+    private static final int MAX_OPEN_ATTEMPTS = 8;
+
+    /** Creates a reader of a topic, and fetches its first records. */
+    @FunctionalInterface
+    public interface Opener<T> {
+        T openReader(Topic topic) throws InterruptedException;
+    }
+
+    /** Retention can remove the oldest records just after their offsets are listed. {@code opener} is then called again. */
+    public static <T> T openFromEarliest(LogService log, String name, Opener<T> opener) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            Topic topic = describeTopic(log, name);
+            try {
+                return opener.openReader(topic);
+            } catch (QueryException failure) {
+                if (attempt == MAX_OPEN_ATTEMPTS || !topic.hasLostRecords()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    public static Topic describeTopic(LogService log, String name) throws InterruptedException {
+        return awaitResponse(requestTopic(log, name));
+    }
+
+    /** Is {@link #describeTopic} without blocking. */
+    public static CompletableFuture<Topic> requestTopic(LogService log, String name) {
+        return log.describeTopic(name).thenCompose(found -> {
+            TopicDescription description = found.orElseThrow(() -> new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "topic \"%s\" has been deleted".formatted(name)));
+            return log.listOffsets(name)
+                    .thenApply(offsets -> new Topic(log, name, description.id(), description.logAppendTime(), offsets));
+        });
+    }
+
+    public long[] listStartOffsets() {
+        return offsets.stream().mapToLong(OffsetRange::start).toArray();
+    }
+
+    public long[] listEndOffsets() {
+        return offsets.stream().mapToLong(OffsetRange::end).toArray();
     }
 
     /** Returns true if the topic has since been deleted, whether or not another has its name. */
@@ -29,7 +65,7 @@ record Topic(LogService log, String name, String id, boolean logAppendTime, List
     }
 
     /** Returns true if the topic still exists, and the start of a partition has passed that in {@code offsets}. */
-    boolean hasLostRecords() throws InterruptedException {
+    public boolean hasLostRecords() throws InterruptedException {
         if (isDeleted()) {
             return false;
         }
@@ -40,7 +76,7 @@ record Topic(LogService log, String name, String id, boolean logAppendTime, List
     }
 
     /** Waits for a request to the log, and converts its failure into an error for the user. */
-    static <T> T awaitResponse(CompletableFuture<T> response) throws InterruptedException {
+    public static <T> T awaitResponse(CompletableFuture<T> response) throws InterruptedException {
         // A completed future does not test the interrupt flag.
         if (Thread.interrupted()) {
             throw new InterruptedException();

@@ -11,6 +11,7 @@ import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
@@ -26,6 +27,7 @@ final class TopicReader implements AutoCloseable {
     private final Topic topic;
     private final long[] offsets;
     private final long[] endOffsets;
+    private final long[] highWatermarks;
     private final Queue<Response> responses = new ArrayDeque<>();
 
     /** True if the cursor of the first response is at a record that {@link #readRecord} has not returned. */
@@ -38,6 +40,7 @@ final class TopicReader implements AutoCloseable {
     TopicReader(Topic topic, List<OffsetRange> ranges) {
         this.reader = topic.log().openReader();
         this.topic = topic;
+        this.highWatermarks = new long[ranges.size()];
         this.offsets = ranges.stream().mapToLong(OffsetRange::start).toArray();
         this.endOffsets = ranges.stream().mapToLong(OffsetRange::end).toArray();
     }
@@ -71,7 +74,9 @@ final class TopicReader implements AutoCloseable {
                 .toList();
         List<FetchedRecords> results = Topic.awaitResponse(reader.fetch(requests, FETCH_WAIT_MILLIS));
         for (int index = 0; index < requests.size(); index++) {
-            responses.add(new Response(requests.get(index).partition().index(), results.get(index)));
+            int partition = requests.get(index).partition().index();
+            responses.add(new Response(partition, results.get(index)));
+            highWatermarks[partition] = results.get(index).endOffset();
         }
         return responses.stream().anyMatch(response -> response.fetched().nextOffset() > offsets[response.partition()]);
     }
@@ -124,6 +129,29 @@ final class TopicReader implements AutoCloseable {
     /** Continues {@code partition} at {@code offset}, once {@link #readRecord} has returned null. */
     void seekPartition(int partition, long offset) {
         offsets[partition] = offset;
+    }
+
+    /** Discards the fetched records, and continues with {@code ranges}. */
+    void resetRanges(List<OffsetRange> ranges) {
+        responses.clear();
+        hasUnreadRecord = false;
+        Arrays.setAll(offsets, partition -> ranges.get(partition).start());
+        Arrays.setAll(endOffsets, partition -> ranges.get(partition).end());
+    }
+
+    /** Returns true if {@link #skipToNextRecord} has found a record in {@code partition}. */
+    boolean hasNextRecord(int partition) {
+        return hasUnreadRecord && getPartition() == partition;
+    }
+
+    /** Returns the offset below which all records of the range of {@code partition} have been read. */
+    long getReadOffset(int partition) {
+        return Math.min(offsets[partition], endOffsets[partition]);
+    }
+
+    /** Returns the high watermark of {@code partition} at its last fetch. */
+    long getHighWatermark(int partition) {
+        return highWatermarks[partition];
     }
 
     /** Returns the partition of the current record. */

@@ -29,6 +29,12 @@ public interface ResultCursor<T> extends AutoCloseable {
         return batch;
     }
 
+    /** Lets other sessions run between the batches of a cursor that does not block, because virtual threads are not preempted. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    static void yieldThread() {
+        Thread.yield();
+    }
+
     /** Blocks until at least one element is available, or returns an empty list at the end of the sequence. */
     List<T> readBatch() throws InterruptedException;
 

@@ -1,48 +1,74 @@
-package io.bullpen.session;
+package io.bullpen.session.value;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.session.value.ResultCursor;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
-/** Bounds the memory of all open cursors of a coordinator, so that readers cannot exhaust the heap of the leader. */
-final class ReadBudget {
-    private final Semaphore freeMebibytes;
+/** Bounds the memory of all open cursors and indexes of a coordinator, so that readers cannot exhaust its heap. */
+public final class ReadBudget {
+    private final long capacityBytes;
+    private final AtomicLong freeBytes;
 
     /** The number of open cursors by the object that they share. Guarded by this. */
     private final IdentityHashMap<Object, Integer> cursorCounts = new IdentityHashMap<>();
 
     /** Creates a cursor. */
     @FunctionalInterface
-    interface CursorFactory<T> {
+    public interface CursorFactory<T> {
         ResultCursor<T> openCursor() throws InterruptedException;
     }
 
     /** Creates a cursor that passes each change of its retained bytes to {@code reservation}. */
     @FunctionalInterface
-    interface GrowingCursorFactory<T> {
+    public interface GrowingCursorFactory<T> {
         ResultCursor<T> openCursor(LongConsumer reservation) throws InterruptedException;
     }
 
-    ReadBudget(int mebibytes) {
-        freeMebibytes = new Semaphore(mebibytes);
+    public ReadBudget(int mebibytes) {
+        capacityBytes = (long) mebibytes << 20;
+        freeBytes = new AtomicLong(capacityBytes);
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    /** Reserves {@code byteCount} until {@link #releaseBytes}, or throws. */
+    public void reserveBytes(long byteCount) {
+        if (!tryReserveBytes(byteCount, 0)) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the statement needs another %d MiB, and indexes, previews, subscriptions and cursors leave %d MiB; close some or try again"
+                            .formatted(Math.ceilDiv(byteCount, 1 << 20), freeBytes.get() >> 20));
+        }
+    }
+
+    /** Reserves {@code byteCount} if at least {@code minFreeBytes} remain afterwards. */
+    public boolean tryReserveBytes(long byteCount, long minFreeBytes) {
+        long requiredBytes = byteCount + minFreeBytes;
+        return freeBytes.getAndUpdate(free -> free < requiredBytes ? free : free - byteCount) >= requiredBytes;
+    }
+
+    public void releaseBytes(long byteCount) {
+        freeBytes.addAndGet(byteCount);
     }
 
     /** Opens a cursor that holds {@code mebibytes} until it is closed. */
-    <T> ResultCursor<T> openCursor(int mebibytes, CursorFactory<T> factory) throws InterruptedException {
+    public <T> ResultCursor<T> openCursor(int mebibytes, CursorFactory<T> factory) throws InterruptedException {
         return openGrowingCursor(mebibytes, _ -> factory.openCursor());
     }
 
     /** Opens a cursor that holds {@code mebibytes}, or the most that it has reported, until it is closed. */
-    <T> ResultCursor<T> openGrowingCursor(int mebibytes, GrowingCursorFactory<T> factory) throws InterruptedException {
+    public <T> ResultCursor<T> openGrowingCursor(int mebibytes, GrowingCursorFactory<T> factory)
+            throws InterruptedException {
         return openSharingCursor(this, 0, mebibytes, factory);
     }
 
     /** Is {@link #openGrowingCursor} for a cursor that retains {@code shared}. All such cursors together hold {@code sharedMebibytes} once. */
-    <T> ResultCursor<T> openSharingCursor(
+    public <T> ResultCursor<T> openSharingCursor(
             Object shared, int sharedMebibytes, int mebibytes, GrowingCursorFactory<T> factory)
             throws InterruptedException {
         acquireMebibytes(mebibytes);
@@ -66,17 +92,12 @@ final class ReadBudget {
     private synchronized void releaseShared(Object shared, int mebibytes) {
         if (cursorCounts.merge(shared, -1, Integer::sum) == 0) {
             cursorCounts.remove(shared);
-            freeMebibytes.release(mebibytes);
+            releaseBytes((long) mebibytes << 20);
         }
     }
 
     private void acquireMebibytes(int mebibytes) {
-        if (!freeMebibytes.tryAcquire(mebibytes)) {
-            throw new QueryException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the statement needs another %d MiB, and open previews, subscriptions and cursors leave %d MiB; close some or try again"
-                            .formatted(mebibytes, freeMebibytes.availablePermits()));
-        }
+        reserveBytes((long) mebibytes << 20);
     }
 
     private final class ReservedCursor<T> implements ResultCursor<T> {
@@ -111,7 +132,7 @@ final class ReadBudget {
         public void close() {
             source.close();
             source = List::of;
-            freeMebibytes.release(mebibytes);
+            releaseBytes((long) mebibytes << 20);
             mebibytes = 0;
             closeAction.run();
             closeAction = () -> {};

@@ -1,12 +1,12 @@
-package io.bullpen.session.read;
+package io.bullpen.session.fanout;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.session.read.Topic;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -44,15 +44,7 @@ final class ResumePositions {
     }
 
     /** Returns the first offset to read in each partition. */
-    List<Long> resolveOffsets(String position) {
-        return switch (position.toLowerCase(Locale.ROOT)) {
-            case "earliest" -> topic.offsets().stream().map(OffsetRange::start).toList();
-            case "latest" -> topic.offsets().stream().map(OffsetRange::end).toList();
-            default -> parseOffsets(position);
-        };
-    }
-
-    private List<Long> parseOffsets(String position) {
+    long[] parseOffsets(String position) {
         if (!POSITION.matcher(position).matches()) {
             throw createError(position, "is not a value of the last column of SUBSCRIBE");
         }
@@ -72,7 +64,7 @@ final class ResumePositions {
                                 .formatted(retained.start(), retained.end(), partition));
             }
         }
-        return offsets;
+        return offsets.stream().mapToLong(Long::longValue).toArray();
     }
 
     private static QueryException createError(String position, String problem) {

@@ -1,0 +1,228 @@
+package io.bullpen.session.fanout;
+
+import io.bullpen.data.QueryException;
+import io.bullpen.data.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cursors of a feed that have read all of its chunks, and the filters by which they are woken. Any thread may call it. */
+final class WaitingCursors {
+    private final Lock lock = new ReentrantLock();
+    private final Condition demand = lock.newCondition();
+
+    // Guarded by lock, as are the fields of the waiters.
+    private final Set<Waiter> unfilteredWaiters = new HashSet<>();
+    private final Set<Waiter> filteredWaiters = new HashSet<>();
+    private final Map<Integer, Map<Object, Set<Waiter>>> waitersByColumnAndValue = new HashMap<>();
+    private int waitingCount;
+
+    /** Is replaced under the lock. */
+    private volatile Tail tail;
+
+    /**
+     * How far the feed has read.
+     *
+     * @param completeNanos the {@link System#nanoTime} at which no visible record lay beyond {@code offsets}
+     */
+    record Tail(long[] offsets, long completeNanos) {}
+
+    /** The part of a cursor that the feed's thread sees. */
+    static final class Waiter {
+        private final @Nullable KeyFilter filter;
+        private final boolean followsEveryFetch;
+        private volatile @Nullable Thread thread;
+        private long[] skippedOffsets = {};
+        private @Nullable QueryException failure;
+
+        /** With {@code followsEveryFetch} it is also woken by a fetch without rows, and the end of the query is no failure. */
+        Waiter(@Nullable KeyFilter filter, boolean followsEveryFetch) {
+            this.filter = filter;
+            this.followsEveryFetch = followsEveryFetch;
+        }
+    }
+
+    WaitingCursors(long[] offsets) {
+        tail = new Tail(offsets, FeedCursor.NEVER);
+    }
+
+    Tail getTail() {
+        return tail;
+    }
+
+    /** An idle feed continues at {@code endOffsets}, so that the new cursor does not wait for records that nobody has asked for. */
+    void addWaiter(Waiter waiter, long[] endOffsets) {
+        runLocked(() -> {
+            if (waitingCount == 0) {
+                long[] offsets = tail.offsets().clone();
+                raiseOffsets(offsets, endOffsets);
+                tail = new Tail(offsets, tail.completeNanos());
+            }
+            KeyFilter filter = waiter.filter;
+            (filter == null ? unfilteredWaiters : filteredWaiters).add(waiter);
+            if (filter != null) {
+                var waitersByValue =
+                        waitersByColumnAndValue.computeIfAbsent(filter.getColumnIndex(), _ -> new HashMap<>());
+                filter.getValues()
+                        .forEach(value -> waitersByValue
+                                .computeIfAbsent(value, _ -> new HashSet<>(4))
+                                .add(waiter));
+            }
+        });
+    }
+
+    void removeWaiter(Waiter waiter) {
+        runLocked(() -> {
+            KeyFilter filter = waiter.filter;
+            (filter == null ? unfilteredWaiters : filteredWaiters).remove(waiter);
+            if (filter != null) {
+                waitersByColumnAndValue.computeIfPresent(filter.getColumnIndex(), (_, waitersByValue) -> {
+                    for (Object value : filter.getValues()) {
+                        waitersByValue.computeIfPresent(
+                                value, (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
+                    }
+                    return waitersByValue.isEmpty() ? null : waitersByValue;
+                });
+            }
+        });
+    }
+
+    /**
+     * Blocks until the feed has a row for {@code waiter} or {@code timeoutNanos} have passed, unless {@code seen} is no longer the tail.
+     * Raises {@code offsets} past the chunks that arrive meanwhile without such a row.
+     */
+    void awaitChunks(Waiter waiter, Tail seen, long[] offsets, long timeoutNanos) throws InterruptedException {
+        lock.lock();
+        try {
+            if (!tail.equals(seen)) {
+                return;
+            }
+            waiter.thread = Thread.currentThread();
+            waiter.failure = null;
+            waitingCount++;
+            demand.signal();
+        } finally {
+            lock.unlock();
+        }
+        long startNanos = System.nanoTime();
+        for (long remainingNanos = timeoutNanos;
+                waiter.thread != null
+                        && remainingNanos > 0
+                        && !Thread.currentThread().isInterrupted();
+                remainingNanos = timeoutNanos - (System.nanoTime() - startNanos)) {
+            if (timeoutNanos == Long.MAX_VALUE) {
+                LockSupport.park(this);
+            } else {
+                LockSupport.parkNanos(this, remainingNanos);
+            }
+        }
+        if (waiter.thread != null) {
+            runLocked(() -> endWait(waiter, new ArrayList<>()));
+        }
+        raiseOffsets(offsets, waiter.skippedOffsets);
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        if (waiter.failure != null) {
+            throw waiter.failure;
+        }
+    }
+
+    /** Blocks until a cursor waits, and returns the offsets from which the feed must read. */
+    long[] awaitDemand() throws InterruptedException {
+        lock.lockInterruptibly();
+        try {
+            while (waitingCount == 0) {
+                demand.await();
+            }
+            return tail.offsets();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Moves the tail past {@code chunks}, and wakes the cursors that have rows in them. */
+    void publishChunks(List<CachedChunk> chunks, Tail reached) {
+        List<Thread> woken = new ArrayList<>();
+        runLocked(() -> {
+            for (Waiter waiter : unfilteredWaiters) {
+                if (waiter.followsEveryFetch || !chunks.isEmpty()) {
+                    endWait(waiter, woken);
+                }
+            }
+            waitersByColumnAndValue.forEach((columnIndex, waitersByValue) -> {
+                for (CachedChunk chunk : chunks) {
+                    dispatchChunk(chunk, columnIndex, waitersByValue, woken);
+                }
+            });
+            long[] offsets = reached.offsets().clone();
+            raiseOffsets(offsets, tail.offsets());
+            tail = new Tail(offsets, Math.max(reached.completeNanos(), tail.completeNanos()));
+        });
+        woken.forEach(LockSupport::unpark);
+    }
+
+    /**
+     * Makes the cursors that wait now throw {@code failure}, unless the tail has moved beyond the {@code failedOffsets}. A later cursor
+     * starts another fetch.
+     */
+    void failWaiters(QueryException failure, long[] failedOffsets, boolean isEndOfQuery) {
+        List<Thread> woken = new ArrayList<>();
+        runLocked(() -> Stream.concat(unfilteredWaiters.stream(), filteredWaiters.stream())
+                .filter(waiter -> waiter.thread != null && Arrays.equals(failedOffsets, tail.offsets()))
+                .filter(waiter -> !(isEndOfQuery && waiter.followsEveryFetch))
+                .forEach(waiter -> {
+                    waiter.failure = failure;
+                    endWait(waiter, woken);
+                }));
+        woken.forEach(LockSupport::unpark);
+    }
+
+    private void dispatchChunk(
+            CachedChunk chunk, int columnIndex, Map<Object, Set<Waiter>> waitersByValue, List<Thread> woken) {
+        if (chunk.getRows().getRowCount() == 0) {
+            return;
+        }
+        Vector column = chunk.getRows().getColumn(columnIndex);
+        chunk.getChains(columnIndex).forEachFirstRow(row -> {
+            for (Waiter waiter : waitersByValue.getOrDefault(column.getObject(row), Set.of())) {
+                endWait(waiter, woken);
+            }
+        });
+    }
+
+    private void endWait(Waiter waiter, List<Thread> woken) {
+        Thread thread = waiter.thread;
+        if (thread != null) {
+            waiter.skippedOffsets = tail.offsets();
+            waiter.thread = null;
+            waitingCount--;
+            woken.add(thread);
+        }
+    }
+
+    private void runLocked(Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static void raiseOffsets(long[] offsets, long[] lowerBounds) {
+        for (int partition = 0; partition < offsets.length; partition++) {
+            offsets[partition] = Math.max(offsets[partition], lowerBounds[partition]);
+        }
+    }
+}
