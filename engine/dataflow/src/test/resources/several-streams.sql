@@ -143,3 +143,13 @@ CREATE QUERY windows_before_asof AS
 CREATE QUERY unbounded_pairs AS
   SELECT t.trade_id, t.venue, q.price FROM trades t JOIN others q ON t.trade_id % 500 = q.trade_id % 300
   WHERE t.side = 'B' AND 100 / q.quantity < 50;
+
+CREATE QUERY same_side AS
+  SELECT t.trade_id, q.trade_id AS other_id, q.side FROM trades t JOIN others q
+  ON t.symbol = q.symbol AND q.trade_time BETWEEN t.trade_time - INTERVAL '1' SECOND AND t.trade_time + INTERVAL '1' SECOND
+  WHERE q.side = t.side AND t.venue = q.venue;
+
+CREATE QUERY same_quantity_anywhere AS
+  SELECT t.trade_id, q.trade_id AS other_id FROM trades t JOIN others q
+  ON q.trade_time BETWEEN t.trade_time - INTERVAL '0.5' SECOND AND t.trade_time
+  JOIN symbols s ON s.symbol = q.symbol WHERE q.quantity = t.quantity AND s.sector <> 'Energy';

@@ -59,6 +59,34 @@ class PlannerTest {
         assertThat(describeState(shared)).isNotEmpty().isEqualTo(separateStates);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            JOIN | WHERE q.price = t.price | 2
+            JOIN | JOIN symbols s ON s.symbol = t.symbol WHERE t.price = q.price AND q.venue = t.venue AND sector > 'A' | 3
+            JOIN | WHERE q.price = t.price OR q.venue = t.venue | 1
+            JOIN | WHERE q.price = t.price AND 1 / t.quantity > 0 | 1
+            JOIN | AND t.quantity / q.quantity > 0 WHERE q.price = t.price | 1
+            LEFT JOIN | WHERE q.price = t.price | 1
+            """)
+    void joinsOnTheEqualitiesOfWhereAndKeepsTheResultKey(String join, String rest, int keyCount) throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        List<StandingQuery> queries = catalog.createQueries("""
+                CREATE QUERY q AS SELECT t.trade_id FROM trades t %s trades q ON t.symbol = q.symbol
+                AND q.trade_time BETWEEN t.trade_time AND t.trade_time + INTERVAL '1' SECOND %s
+                """.formatted(join, rest), 0);
+
+        assertThat(catalog.buildPlan(queries).nodes())
+                .extracting(PhysicalNode::operator)
+                .satisfiesOnlyOnce(operator -> assertThat(operator)
+                        .isInstanceOfSatisfying(
+                                PhysicalOperator.Join.class,
+                                found -> assertThat(found.keys()).hasSize(keyCount)))
+                .satisfiesOnlyOnce(operator -> assertThat(operator)
+                        .isInstanceOfSatisfying(
+                                PhysicalOperator.Output.class,
+                                found -> assertThat(found.keys()).hasSize(1)));
+    }
+
     @Test
     void asOfQueriesShareOneJoinThatStoresOnlyTheirColumns() throws IOException {
         TestCatalog catalog = new TestCatalog("");

@@ -128,16 +128,27 @@ final class JoinNormalizer {
         }
     }
 
-    JoinNormalizer(StreamJoinNode join, NormalizedRows leftRows, NormalizedRows rightRows, long startNanos) {
+    JoinNormalizer(
+            StreamJoinNode join,
+            NormalizedRows leftRows,
+            NormalizedRows rightRows,
+            LaterFilters laterFilters,
+            long startNanos) {
         this.join = join;
         this.startNanos = startNanos;
         range = join.range();
+        UnaryOperator<List<Expression>> resolver = pair -> List.of(
+                leftRows.bindings().resolveExpression(pair.getFirst()),
+                rightRows.bindings().resolveExpression(pair.getLast()));
         List<List<Expression>> keyPairs = IntStream.range(0, join.leftKeys().size())
-                .mapToObj(index -> List.of(
-                        leftRows.bindings().resolveExpression(join.leftKeys().get(index)),
-                        rightRows.bindings().resolveExpression(join.rightKeys().get(index))))
+                .mapToObj(index -> resolver.apply(
+                        List.of(join.leftKeys().get(index), join.rightKeys().get(index))))
                 .toList();
-        List<List<Expression>> sortedPairs = keyPairs.stream()
+        // These narrow the join, but are no part of the result key.
+        List<List<Expression>> filterPairs =
+                join.outer() || range.asOf() ? List.of() : laterFilters.listEqualities(leftRows, rightRows);
+        List<List<Expression>> sortedPairs = Stream.concat(
+                        keyPairs.stream(), filterPairs.stream().map(resolver))
                 .distinct()
                 .sorted(Comparator.comparing(pair -> Digest.createName("", pair)))
                 .toList();

@@ -92,17 +92,18 @@ public final class QueryNormalizer {
 
     /** Returns the segments from the scan to the output. */
     public static List<Segment> normalizeQuery(StandingQuery query) {
-        QueryNormalizer normalizer = normalizeNode(query, query.plan().root(), new ColumnPruner());
+        QueryNormalizer normalizer = normalizeNode(query, query.plan().root(), new ColumnPruner(), LaterFilters.NONE);
         normalizer.addResult();
         return normalizer.pruner.pruneSegments(normalizer.segments);
     }
 
     /** Returns a normalizer to which {@code node} and its inputs have been added. */
-    private static QueryNormalizer normalizeNode(StandingQuery query, LogicalNode node, ColumnPruner pruner) {
+    private static QueryNormalizer normalizeNode(
+            StandingQuery query, LogicalNode node, ColumnPruner pruner, LaterFilters laterFilters) {
         QueryNormalizer normalizer = node.getInputs().size() == 1
-                ? normalizeNode(query, node.getInputs().getFirst(), pruner)
+                ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
                 : new QueryNormalizer(query, node.findStream(), pruner);
-        normalizer.addNode(node);
+        normalizer.addNode(node, query.joinsOnFilters() ? laterFilters : LaterFilters.NONE);
         return normalizer;
     }
 
@@ -110,7 +111,7 @@ public final class QueryNormalizer {
         return calls.stream().flatMap(call -> call.listArguments().stream()).toList();
     }
 
-    private void addNode(LogicalNode node) {
+    private void addNode(LogicalNode node, LaterFilters laterFilters) {
         switch (node) {
             case ScanNode _ -> {}
             case ProjectNode project -> bindings = bindings.projectColumns(project.columns());
@@ -129,15 +130,22 @@ public final class QueryNormalizer {
                         .normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
             case StreamJoinNode join ->
                 continueAfter(new JoinNormalizer(
-                                join, normalizeBranch(join.left()), normalizeBranch(join.right()), query.startNanos())
+                                join,
+                                normalizeBranch(join.left()),
+                                normalizeBranch(join.right()),
+                                laterFilters,
+                                query.startNanos())
                         .normalizeJoin(new ColumnBindings(pruner::markRead), this::deriveStateId));
         }
     }
 
     /** In a branch, a window has partial aggregates, and any other operator gets its rows by the whole key. */
     private NormalizedRows normalizeBranch(LogicalNode node) {
-        QueryNormalizer branch =
-                normalizeNode(query.withStrategy(Strategy.TWO_PHASE).withPlacement(Placement.DEFAULT), node, pruner);
+        QueryNormalizer branch = normalizeNode(
+                query.withStrategy(Strategy.TWO_PHASE).withPlacement(Placement.DEFAULT),
+                node,
+                pruner,
+                LaterFilters.NONE);
         return new NormalizedRows(
                 branch.table,
                 branch.segments,
@@ -385,10 +393,21 @@ public final class QueryNormalizer {
         boolean needsOrder = segments.isEmpty()
                 || (segments.getLast() instanceof Segment.Combination last
                         && last.operator() instanceof PhysicalOperator.Union);
-        Segment.Input input = needsOrder
-                ? finishInput(List.of(), List.of(), eventTieBreakers)
-                : new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
+        Segment.Input input =
+                needsOrder ? finishInput(List.of(), List.of(), eventTieBreakers) : createKeyedResultInput();
         segments.add(new Segment.Result(input, new PhysicalOperator.Output(query, resultKeys, columns)));
+    }
+
+    /** A join on the equalities of later filters divides the rows of a result key, so they are merged again. */
+    private Segment.Input createKeyedResultInput() {
+        if (!(segments.getLast() instanceof Segment.Combination last
+                && last.operator() instanceof PhysicalOperator.Join join
+                && !resultKeys.containsAll(join.keys()))) {
+            return new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
+        }
+        List<Expression> keys = Digest.sortCanonically(resultKeys);
+        return new Segment.Input(
+                pipeline, keys, choosePlacement(keys, inputName), new MergeOrder(keys, eventTieBreakers));
     }
 
     /** Ends {@code pipeline} at {@code node}, with the grouping and the order that it declares. */

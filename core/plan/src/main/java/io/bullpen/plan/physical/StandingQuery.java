@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param namingCohort if it has resumed from saved state, the cohort from which the column names in that state derive
  * @param schemaId the ID of the schema of its results, if {@code format} uses a registry
  * @param inheritedRouting that of the version which it succeeds, or null if the routing follows from {@code plan}
+ * @param joinsOnFilters true if the equalities in the filters after a join are keys of its state. It is false in formats 1 to 3.
  */
 public record StandingQuery(
         @Stored("id") int id,
@@ -38,7 +39,10 @@ public record StandingQuery(
         @Stored(value = "schemaId", defaultJson = "0") int schemaId,
 
         @Stored(value = "inheritedRouting", defaultJson = "null") @Nullable
-        ResultRouting inheritedRouting) {
+        ResultRouting inheritedRouting,
+
+        @Stored(value = "joinsOnFilters", defaultJson = "false")
+        boolean joinsOnFilters) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
@@ -73,27 +77,29 @@ public record StandingQuery(
                 PRIMARY_COHORT,
                 null,
                 0,
-                null);
+                null,
+                /* joinsOnFilters= */ true);
     }
 
     public StandingQuery withCohort(int newCohort) {
-        return withCohorts(newCohort, namingCohort);
+        return copyWith(copy -> copy.cohort = newCohort);
     }
 
     /** Returns this query with the column names of the state that {@code saved} has written, in operators of its own cohort. */
     public StandingQuery withColumnNamesOf(StandingQuery saved) {
-        return withCohorts(cohort, Objects.requireNonNullElse(saved.namingCohort, saved.cohort));
+        return copyWith(copy -> {
+            copy.namingCohort = Objects.requireNonNullElse(saved.namingCohort, saved.cohort);
+            copy.joinsOnFilters = saved.joinsOnFilters;
+        });
     }
 
     /** Returns this query in the operators of {@code other}, as far as their plans agree. */
     public StandingQuery withOperatorsOf(StandingQuery other) {
-        return withCohorts(other.cohort, other.namingCohort);
-    }
 
-    private StandingQuery withCohorts(int newCohort, @Nullable Integer newNamingCohort) {
         return copyWith(copy -> {
-            copy.cohort = newCohort;
-            copy.namingCohort = newNamingCohort;
+            copy.cohort = other.cohort;
+            copy.namingCohort = other.namingCohort;
+            copy.joinsOnFilters = other.joinsOnFilters;
         });
     }
 
@@ -146,7 +152,8 @@ public record StandingQuery(
                 copy.cohort,
                 copy.namingCohort,
                 copy.schemaId,
-                copy.inheritedRouting);
+                copy.inheritedRouting,
+                copy.joinsOnFilters);
     }
 
     /** The components that can change. */
@@ -163,5 +170,7 @@ public record StandingQuery(
 
         @Nullable
         ResultRouting inheritedRouting = inheritedRouting();
+
+        boolean joinsOnFilters = joinsOnFilters();
     }
 }
