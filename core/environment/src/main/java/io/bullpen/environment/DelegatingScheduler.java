@@ -2,9 +2,9 @@ package io.bullpen.environment;
 
 /** A scheduler that runs its actions on the thread of {@code parent}, and has its clock. */
 public abstract class DelegatingScheduler implements Scheduler {
-    final Scheduler parent;
+    protected final Scheduler parent;
 
-    DelegatingScheduler(Scheduler parent) {
+    protected DelegatingScheduler(Scheduler parent) {
         this.parent = parent;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.WorkerPerformance;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.plan.table.ReferenceRows;
 import java.lang.ref.WeakReference;
@@ -139,7 +140,15 @@ class ReferenceMemoryTest extends SessionFixture {
 
     private void setWorkerMemory(long byteCount) {
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
-                "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(), byteCount)));
+                "w1",
+                "host:1",
+                1,
+                ClusterStatus.State.ACTIVE,
+                false,
+                20,
+                List.of(),
+                byteCount,
+                WorkerPerformance.UNKNOWN)));
     }
 
     private static String formatRange(String template, int start, int end) {

@@ -52,6 +52,8 @@ public final class SimulatedLog {
     private boolean authenticationAvailable = true;
     private long nextId;
     private long suspendedUntilMillis;
+    private long brokerDelayMillis;
+    private long brokerSlowUntilMillis;
     private long outOfSyncUntilMillis;
     private int leaderId;
     private final Map<String, Long> lookupsSuspendedUntilMillis = new HashMap<>();
@@ -195,6 +197,19 @@ public final class SimulatedLog {
         } else {
             request.run();
         }
+    }
+
+    /** Slows one of three brokers. It leads a third of the partitions, and every write waits for it as a replica. */
+    public void delayBroker(long delayMillis, long durationMillis) {
+        brokerDelayMillis = delayMillis;
+        brokerSlowUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    long drawBrokerDelayMillis(boolean replicated) {
+        return simulator.getElapsedMillis() < brokerSlowUntilMillis
+                        && (replicated || simulator.getRandom().nextInt(3) == 0)
+                ? brokerDelayMillis
+                : 0;
     }
 
     public void deleteTopic(String name) {

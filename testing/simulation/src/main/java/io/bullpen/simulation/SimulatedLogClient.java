@@ -177,6 +177,12 @@ final class SimulatedLogClient implements LogService {
                 : sendRequest(request);
     }
 
+    private <T> CompletableFuture<T> sendWrite(Supplier<T> request) {
+        return sendRequest(request)
+                .thenCompose(result -> awaitThrottle(log.drawBrokerDelayMillis(/* replicated= */ true))
+                        .thenApply(_ -> result));
+    }
+
     private CompletableFuture<Void> sendCommand(Runnable command) {
         return CompletableFuture.allOf(sendRequest(() -> {
             command.run();
@@ -231,6 +237,7 @@ final class SimulatedLogClient implements LogService {
                     .thenCompose(_ -> awaitQuota())
                     .thenCompose(_ -> process.awaitRequestDelay(
                             requests.getFirst().partition().topic()))
+                    .thenCompose(_ -> awaitThrottle(log.drawBrokerDelayMillis(/* replicated= */ false)))
                     .thenCompose(_ -> sendRequest(
                             () -> requests.stream().map(this::readRecords).toList()));
         }
@@ -322,7 +329,7 @@ final class SimulatedLogClient implements LogService {
         @Override
         public CompletableFuture<?> append(List<RecordChunk> chunks) {
             List<RecordChunk> copies = copyChunks(chunks);
-            return sendRequest(() -> appendChunks(copies));
+            return sendWrite(() -> appendChunks(copies));
         }
 
         @Override
@@ -346,9 +353,11 @@ final class SimulatedLogClient implements LogService {
 
         private CompletableFuture<Map<LogPartition, OffsetRange>> writeTransaction(List<RecordChunk> chunks) {
             return process.awaitCommitDelay(transactionalId)
-                    .thenCompose(_ -> sendRequest(() -> appendChunks(chunks)))
-                    .thenCompose(
-                            offsets -> sendCommand(producer::commitTransaction).thenApply(_ -> offsets));
+                    .thenCompose(_ -> sendWrite(() -> appendChunks(chunks)))
+                    .thenCompose(offsets -> sendWrite(() -> {
+                        producer.commitTransaction();
+                        return offsets;
+                    }));
         }
 
         @Override

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Ordered links between processes. A link can be cut in one direction, which loses its messages. */
+/** Ordered links between processes. A link can be cut in one direction, which loses its messages, or delayed. */
 public final class SimulatedNetwork {
     private static final int MAX_DELAY_MILLIS = 30;
     private static final int LINK_TIMEOUT_MILLIS = 3000;
@@ -25,6 +25,8 @@ public final class SimulatedNetwork {
     private static final class Link {
         long lastArrivalMicros;
         long cutUntilMillis;
+        long delayMillis;
+        long delayedUntilMillis;
         long messageCount;
         long byteCount;
     }
@@ -48,6 +50,13 @@ public final class SimulatedNetwork {
 
     public void cutLink(String sender, String receiver, long durationMillis) {
         getLink(sender, receiver).cutUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Adds {@code delayMillis} to the messages that are sent within {@code durationMillis}. */
+    public void delayLink(String sender, String receiver, long delayMillis, long durationMillis) {
+        Link link = getLink(sender, receiver);
+        link.delayMillis = delayMillis;
+        link.delayedUntilMillis = simulator.getElapsedMillis() + durationMillis;
     }
 
     /** Returns the traffic of each link that has had any since the previous call. */
@@ -101,7 +110,9 @@ public final class SimulatedNetwork {
             parts.forEach(part -> message.writeBytes(part.array(), part.offset(), part.length()));
             link.messageCount++;
             link.byteCount += message.getLength();
-            link.lastArrivalMicros = Math.max(link.lastArrivalMicros, simulator.drawTimeMicros(MAX_DELAY_MILLIS));
+            long delayMicros = simulator.getElapsedMillis() < link.delayedUntilMillis ? link.delayMillis * 1000 : 0;
+            link.lastArrivalMicros =
+                    Math.max(link.lastArrivalMicros, simulator.drawTimeMicros(MAX_DELAY_MILLIS) + delayMicros);
             receiver.process.scheduleAt(
                     link.lastArrivalMicros,
                     () -> Objects.requireNonNull(receiver.listener).onMessage(message.toSlice()));

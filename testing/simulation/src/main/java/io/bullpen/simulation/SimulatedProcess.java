@@ -13,6 +13,7 @@ public final class SimulatedProcess {
 
     private final Simulator simulator;
     private final List<Runnable> suspendedActions = new ArrayList<>();
+    private final SimulatedCpu cpu;
     private boolean alive = true;
     private int pauseCount;
     private long clockErrorMillis;
@@ -29,6 +30,11 @@ public final class SimulatedProcess {
 
     public SimulatedProcess(Simulator simulator) {
         this.simulator = simulator;
+        cpu = new SimulatedCpu(simulator, this);
+    }
+
+    public SimulatedCpu getCpu() {
+        return cpu;
     }
 
     public Scheduler createThread() {
@@ -56,6 +62,7 @@ public final class SimulatedProcess {
     }
 
     public void pause(long durationMillis) {
+        cpu.addStall(durationMillis);
         pauseCount++;
         simulator.schedule(durationMillis, () -> {
             pauseCount--;

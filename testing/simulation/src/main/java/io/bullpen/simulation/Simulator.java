@@ -33,6 +33,10 @@ public final class Simulator {
         return nowMicros / 1000;
     }
 
+    long getElapsedMicros() {
+        return nowMicros;
+    }
+
     public long getEpochMillis() {
         return START_EPOCH_MILLIS + getElapsedMillis();
     }

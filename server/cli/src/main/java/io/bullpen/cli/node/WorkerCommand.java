@@ -4,6 +4,8 @@ import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.CpuMeter;
+import io.bullpen.environment.ProcessCpuMeter;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
 import java.io.IOException;
@@ -86,8 +88,9 @@ public final class WorkerCommand implements Callable<Integer> {
                         Math.clamp(latencyTarget.toMillis(), 0, Integer.MAX_VALUE),
                         TaskSettings.DEFAULT_CHECKPOINT_INTERVAL_MILLIS);
         String id = node.resolveId(environment);
-        Worker worker =
-                new Worker(id, environment, threadCount, ThreadScheduler::new, settings, warmUpLimit.toMillis());
+        CpuMeter cpuMeter = ProcessCpuMeter.start(new ThreadScheduler("cpu-meter"));
+        Worker worker = new Worker(
+                id, environment, threadCount, ThreadScheduler::new, cpuMeter, settings, warmUpLimit.toMillis());
         HeapMonitor.monitorHeap(worker.getMemoryAccount());
         worker.start();
         return lifecycle.runUntilSignal(

@@ -37,6 +37,9 @@ final class DemandEstimator {
     /** Tasks that are less busy wait for the brokers or for a watermark, so more of them would not reduce a backlog. */
     private static final double MIN_LIMITING_UTILIZATION = 0.3;
 
+    /** Unless one thread is this busy, the network or Kafka sets the pace, and more tasks would add messages and commits. */
+    private static final double MIN_SATURATED_UTILIZATION = 0.7;
+
     private static final double MAX_BACKLOG_SECONDS = 2;
     private static final double MAX_DRAIN_SECONDS = 15;
 
@@ -79,12 +82,25 @@ final class DemandEstimator {
         minTaskCount = taskCount;
     }
 
+    /** Takes a sample that says nothing about the demand, because a slow worker delays the tasks. */
+    void skipSample(LoadSample sample) {
+        addSample(sample, /* counted= */ false);
+    }
+
     void addSample(LoadSample sample) {
+        addSample(sample, /* counted= */ true);
+    }
+
+    private void addSample(LoadSample sample, boolean counted) {
         LoadSample start = windowStart;
         if (start == null || start.generation() != sample.generation()) {
             warmUpStartMillis = sample.timeMillis();
             // Overload itself can cause takeovers, which must not hide it.
             wasOverloaded &= start != null && start.taskCount() == sample.taskCount();
+            windowStart = sample;
+        } else if (!counted) {
+            wasOverloaded = false;
+            lastFeedCores = 0;
             windowStart = sample;
         } else if (sample.timeMillis() - start.timeMillis() >= WINDOW_MILLIS) {
             closeWindow(start, sample);
@@ -159,7 +175,8 @@ final class DemandEstimator {
         boolean backlogged = (double) end.unreadCount() > MAX_BACKLOG_SECONDS * throughput;
         boolean overloaded = backlogged
                 && (double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
-                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount();
+                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount()
+                && end.maxUtilization() > MIN_SATURATED_UTILIZATION;
         if (!backlogged) {
             backlogTaskCount = 0;
             backlogThroughput = 0;

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param unreadCount the source records that have not been fetched
  * @param stateShares the state, in units of the memory that one thread has for it
+ * @param maxUtilization the part of the last seconds in which the busiest thread of the tasks' workers had work
  */
 record LoadSample(
         long timeMillis,
@@ -18,8 +19,9 @@ record LoadSample(
         long committedNanos,
         long acceptedCount,
         long unreadCount,
-        double stateShares) {
-    static LoadSample sumTasks(long timeMillis, List<TaskStatus> tasks, long committedNanos) {
+        double stateShares,
+        double maxUtilization) {
+    static LoadSample sumTasks(long timeMillis, List<TaskStatus> tasks, long committedNanos, double maxUtilization) {
         return new LoadSample(
                 timeMillis,
                 tasks.getFirst().generation(),
@@ -36,7 +38,8 @@ record LoadSample(
                                 .mapToLong(task ->
                                         task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE))
                                 .min()
-                                .orElseThrow());
+                                .orElseThrow(),
+                maxUtilization);
     }
 
     private static long sumMetric(List<TaskStatus> tasks, TaskMetric metric) {

@@ -7,9 +7,11 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.TaskDemand;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.WorkerPerformance;
 import io.bullpen.environment.Scope;
 import io.bullpen.planner.skew.PlanCosts;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -87,8 +89,22 @@ public final class ParallelismAdapter {
         DemandEstimator estimator = estimatorsByDataflow.computeIfAbsent(dataflow.id(), _ -> new DemandEstimator(term));
         ClusterStatus status = control.getStatus();
         if (status.isRunning(dataflow)) {
-            estimator.addSample(LoadSample.sumTasks(
-                    term.getElapsedMillis(), status.listTasks(dataflow), status.findCommittedNanos(dataflow)));
+            List<WorkerPerformance> workers = status.listWorkers(dataflow).stream()
+                    .map(ClusterStatus.WorkerStatus::performance)
+                    .toList();
+            LoadSample sample = LoadSample.sumTasks(
+                    term.getElapsedMillis(),
+                    status.listTasks(dataflow),
+                    status.findCommittedNanos(dataflow),
+                    workers.stream()
+                            .mapToDouble(WorkerPerformance::utilization)
+                            .max()
+                            .orElse(0));
+            if (workers.stream().anyMatch(worker -> worker.slowness() != null)) {
+                estimator.skipSample(sample);
+            } else {
+                estimator.addSample(sample);
+            }
         }
         estimator.setMinTaskCount(computeSavedStateDemand(catalog, dataflow));
         return estimator.reviseDemand(

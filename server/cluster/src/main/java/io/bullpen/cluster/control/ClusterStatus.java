@@ -12,6 +12,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -148,6 +149,15 @@ public record ClusterStatus(
                 .count();
     }
 
+    /** Returns the workers of the latest generation of {@code dataflow}. */
+    public List<WorkerStatus> listWorkers(DataflowEntry dataflow) {
+        Set<String> workerIds =
+                dataflow.generation() == null ? Set.of() : dataflow.generation().listWorkerIds();
+        return workers.stream()
+                .filter(worker -> workerIds.contains(worker.id()))
+                .toList();
+    }
+
     public int countActiveThreads() {
         return (int) summarizeActiveThreads().getSum();
     }
@@ -243,7 +253,8 @@ public record ClusterStatus(
             boolean warming,
             long heartbeatAgeMillis,
             List<TaskStatus> tasks,
-            long stateMemoryBytes) {
+            long stateMemoryBytes,
+            WorkerPerformance performance) {
         /** Sets {@code stateMemoryBytes} to 0, which means unknown. */
         public WorkerStatus(
                 String id,
@@ -253,7 +264,7 @@ public record ClusterStatus(
                 boolean warming,
                 long heartbeatAgeMillis,
                 List<TaskStatus> tasks) {
-            this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0);
+            this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0, WorkerPerformance.UNKNOWN);
         }
 
         public List<TaskStatus> listActiveTasks() {
@@ -278,6 +289,8 @@ public record ClusterStatus(
     /** Whether a worker can be given tasks. */
     public enum State {
         ACTIVE,
+        /** It has been slower than the other workers, and gets tasks only if they cannot do without it. */
+        SLOW,
         /** It is handing over its tasks before it exits. */
         DRAINING,
         /** It failed recently, and gets tasks again after a backoff. */

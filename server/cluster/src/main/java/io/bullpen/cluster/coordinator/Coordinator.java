@@ -34,6 +34,7 @@ import io.bullpen.cluster.storage.StorageCollector;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogWriter;
@@ -58,15 +59,10 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements ClusterControl, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final int RETRY_MILLIS = 500;
-    private static final long FIRST_HEARTBEAT_TIMEOUT_MILLIS = 4000;
+    private static final ExponentialBackoff FIRST_HEARTBEAT_TIMEOUT = new ExponentialBackoff(4000, 4);
 
-    /** Exceeds the failover of a bundled broker. */
-    private static final long PREPARATION_TIMEOUT_MILLIS = 10_000;
-
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-
-    /** Only prevents an overflow. A successor starts the preparation again, so the timeout must exceed any duration. */
-    private static final int MAX_PREPARATION_DOUBLINGS = 32;
+    /** Exceeds the failover of a bundled broker. A successor starts the preparation again, so it must grow to any duration. */
+    private static final ExponentialBackoff PREPARATION_TIMEOUT = new ExponentialBackoff(10_000, 32);
 
     private final LeaderEntry identity;
     private final NodeEnvironment environment;
@@ -298,8 +294,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                                 writer,
                                 statistics,
                                 supervisor,
-                                FIRST_HEARTBEAT_TIMEOUT_MILLIS << Math.min(silentTermCount, MAX_TIMEOUT_DOUBLINGS),
-                                PREPARATION_TIMEOUT_MILLIS << Math.min(stalledTermCount, MAX_PREPARATION_DOUBLINGS));
+                                FIRST_HEARTBEAT_TIMEOUT.computeMillis(silentTermCount),
+                                PREPARATION_TIMEOUT.computeMillis(stalledTermCount));
                         newTerm.addCloseAction(() -> {
                             silentTermCount = elected.hasHeardFromWorker() ? 0 : silentTermCount + 1;
                             stalledTermCount = elected.hasStalledPreparation() ? stalledTermCount + 1 : 0;

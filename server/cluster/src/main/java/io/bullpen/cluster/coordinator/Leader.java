@@ -103,6 +103,7 @@ final class Leader {
         term.schedulePeriodically(PROBE_INTERVAL_MILLIS, () -> membership.probeWorkers(environment::sendMessage));
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
+            membership.compareSpeeds();
             startNextTransaction();
             ClusterStatus sampled = membership
                     .sampleStatus(writer.getCatalog().failedWorkers())
@@ -154,7 +155,7 @@ final class Leader {
                     .ifPresent(refusal ->
                             environment.sendMessage(heartbeat.worker().address(), refusal));
         } else if (message instanceof NodeMessage.ProbeReply reply) {
-            membership.onProbeReply(reply.worker());
+            membership.onProbeReply(reply, environment::sendMessage);
             clocks.onReply(reply);
         } else if (message instanceof NodeMessage.LinkProbe probe) {
             membership.onLinkProbe(probe);

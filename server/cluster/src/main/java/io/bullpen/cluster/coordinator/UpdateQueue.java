@@ -7,6 +7,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpdateQueue {
     private static final int UPDATE_TIMEOUT_MILLIS = 60_000;
-    private static final long SLOW_CHANGES_MILLIS = 1000;
-    private static final int MAX_SLOW_DOUBLINGS = 3;
+    private static final ExponentialBackoff SLOW_CHANGES_TIMEOUT = new ExponentialBackoff(1000, 3);
 
     private final Scope term;
     private final CatalogWriter writer;
@@ -117,12 +117,10 @@ final class UpdateQueue {
                         "Kafka did not answer within %d s, so nothing was changed"
                                 .formatted(UPDATE_TIMEOUT_MILLIS / 1000)));
             } else if (cutNanos.isPresent()) {
-                scope.schedule(
-                        SLOW_CHANGES_MILLIS << Math.min(slowCounts.getOrDefault(request, 0), MAX_SLOW_DOUBLINGS),
-                        () -> {
-                            slowCounts.merge(request, 1, Integer::sum);
-                            attemptIsSlow = true;
-                        });
+                scope.schedule(SLOW_CHANGES_TIMEOUT.computeMillis(slowCounts.getOrDefault(request, 0)), () -> {
+                    slowCounts.merge(request, 1, Integer::sum);
+                    attemptIsSlow = true;
+                });
                 scope.whenDone(request.update().computeChanges(catalog, cutNanos.getAsLong()), changes -> {
                     requests.remove(request);
                     appendChanges(changes, request.result()::complete);

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.environment.ExponentialBackoff;
 import java.util.Optional;
 
 /** Counts the failures of one dataflow since it last made progress, and spaces its restarts. */
@@ -7,8 +8,7 @@ final class RestartBackoff {
     /** Two failures in a row are common, such as a worker's and then a broker's, and get an immediate restart. */
     private static final int MIN_REPEATED_COUNT = 3;
 
-    private static final long FIRST_INTERVAL_MILLIS = 2000;
-    private static final int MAX_DOUBLINGS = 4;
+    private static final ExponentialBackoff INTERVAL = new ExponentialBackoff(2000, 4);
     private static final int MIN_HEALTHY_MILLIS = 10_000;
     /** Exceeds the time for which a task retries a request. It matters on a quiet feed, which has no checkpoints. */
     private static final int MIN_STABLE_MILLIS = 180_000;
@@ -51,8 +51,8 @@ final class RestartBackoff {
 
     /** The interval counts from the last start, so a generation that failed slowly, as in an outage, waits no longer. */
     boolean allowsStart(long nowMillis) {
-        int doublings = Math.min(failureCount - MIN_REPEATED_COUNT, MAX_DOUBLINGS);
-        return !failedSinceStart || doublings < 0 || nowMillis - startedMillis >= FIRST_INTERVAL_MILLIS << doublings;
+        return !failedSinceStart
+                || nowMillis - startedMillis >= INTERVAL.computeMillis(failureCount - MIN_REPEATED_COUNT);
     }
 
     /** Describes the repeated failures, unless the latest generation has run for a while. */

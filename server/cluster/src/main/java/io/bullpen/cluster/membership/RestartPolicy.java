@@ -73,28 +73,28 @@ final class RestartPolicy {
             backoff.onFailure("worker %s exited or stopped answering".formatted(lostWorkers.getFirst()));
             return Optional.of(Restart.UNCHANGED);
         }
-        SortedMap<String, NodeMessage.GenerationFailure> failures =
-                membership.findFailures(dataflow.id(), generation.number());
+        FailureReports reports = membership.findFailures(dataflow.id(), generation.number());
+        SortedMap<String, NodeMessage.GenerationFailure> failures = reports.getFailuresByWorker();
         if (!failures.isEmpty()) {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.
             long ageMillis = failedGeneration.measureAgeMillis(generation.number(), clock.getElapsedMillis());
             return ageMillis > membership.getConfirmationMillis()
                             || failures.values().stream().anyMatch(failure -> failure.topic() != null)
-                    ? Optional.of(attributeFailures(dataflow, failures))
+                    ? Optional.of(attributeFailures(dataflow, reports))
                     : Optional.empty();
         }
         return Optional.empty();
     }
 
-    private Restart attributeFailures(
-            DataflowEntry dataflow, SortedMap<String, NodeMessage.GenerationFailure> failures) {
+    private Restart attributeFailures(DataflowEntry dataflow, FailureReports reports) {
+        SortedMap<String, NodeMessage.GenerationFailure> failures = reports.getFailuresByWorker();
         LOGGER.warn("Dataflow {} failed: {}", dataflow.id(), failures);
         List<NodeMessage.GenerationFailure> independent = failures.values().stream()
                 .filter(failure -> failure.isIndependentOfWorker()
                         || (!failure.queryIds().isEmpty() && backoff.getFailureCount() >= MAX_WORKER_EXHAUSTIONS))
                 .toList();
         if (independent.isEmpty()) {
-            countWorkerFailure(failures);
+            countWorkerFailure(reports);
             return Restart.UNCHANGED;
         }
         backoff.onFailure(independent.getFirst().message());
@@ -111,12 +111,13 @@ final class RestartPolicy {
                         .toList());
     }
 
-    private void countWorkerFailure(SortedMap<String, NodeMessage.GenerationFailure> failures) {
-        String workerId = membership.findMostInvolved(failures);
+    private void countWorkerFailure(FailureReports reports) {
+        SortedMap<String, NodeMessage.GenerationFailure> failures = reports.getFailuresByWorker();
+        String workerId = reports.findMostInvolved();
         backoff.onFailure(failures.getOrDefault(workerId, failures.firstEntry().getValue())
                 .message());
-        if (membership.hasBrokenLink(failures)) {
-            membership.countLinkFailure(workerId, failures);
+        if (reports.hasBrokenLink()) {
+            reports.countLinkFailure(workerId);
         } else if (backoff.getFailureCount() <= MAX_ATTRIBUTED_FAILURES) {
             membership.countFailure(workerId);
         }

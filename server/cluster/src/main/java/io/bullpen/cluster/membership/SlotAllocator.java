@@ -92,7 +92,7 @@ final class SlotAllocator {
 
     /** Returns true if no other threads would serve the active copy better than those of {@code copy}. */
     boolean isWellPlaced(Generation copy) {
-        return isUsable(copy)
+        return hasUsableSlots(copy)
                 && copy.tasks().stream()
                                 .mapToInt(slot -> getLoad(slot).olderCount())
                                 .sum()
@@ -101,6 +101,10 @@ final class SlotAllocator {
                                 .sorted()
                                 .limit(taskCount)
                                 .sum();
+    }
+
+    boolean isUsable(Generation.TaskSlot slot) {
+        return usable.contains(slot);
     }
 
     /** Returns true if {@code standby} can carry the load of {@code active}, even if it has to move again later. */
@@ -123,9 +127,24 @@ final class SlotAllocator {
     }
 
     /** Returns the threads for one more standby, or nothing if {@code 'replicas'} or the workers allow none. */
-    Optional<List<Generation.TaskSlot>> chooseReplicaSlots() {
-        return Optional.of(chooseSlots(selectReplicaSlots(dataflow.listCopies()), _ -> 0))
-                .filter(slots -> slots.size() == taskCount);
+    Optional<List<Generation.TaskSlot>> chooseReplicaSlots(Set<String> avoidedWorkerIds) {
+        return chooseReplicaSlots(dataflow.listCopies(), avoidedWorkerIds);
+    }
+
+    /** Returns true if a replica that replaced {@code standby} would have other workers. */
+    boolean hasAlternative(Generation standby) {
+        Set<String> workerIds = standby.listWorkerIds();
+        List<Generation> others = dataflow.listCopies().stream()
+                .filter(copy -> copy.number() != standby.number())
+                .toList();
+        return chooseReplicaSlots(others, workerIds).stream()
+                .flatMap(List::stream)
+                .anyMatch(slot -> !workerIds.contains(slot.workerId()));
+    }
+
+    /** Returns true if {@code standby} has the size of a replica, and {@code 'replicas'} allows it. */
+    boolean hasRoomFor(Generation standby) {
+        return standby.tasks().size() == taskCount && dataflow.listCopies().size() <= getMaxCopyCount();
     }
 
     /** Returns true if {@code standby} is on threads that {@link #chooseReplicaSlots} could return if it were missing. */
@@ -133,7 +152,14 @@ final class SlotAllocator {
         List<Generation> older = dataflow.listCopies().stream()
                 .filter(copy -> copy.number() < standby.number())
                 .toList();
-        return isUsable(standby) && standby.tasks().stream().allMatch(selectReplicaSlots(older));
+        return hasUsableSlots(standby) && standby.tasks().stream().allMatch(selectReplicaSlots(older));
+    }
+
+    private Optional<List<Generation.TaskSlot>> chooseReplicaSlots(
+            List<Generation> copies, Set<String> avoidedWorkerIds) {
+        return Optional.of(chooseSlots(
+                        selectReplicaSlots(copies), slot -> avoidedWorkerIds.contains(slot.workerId()) ? 1 : 0))
+                .filter(slots -> slots.size() == taskCount);
     }
 
     /** A replica shares no worker with {@code copies}. With {@code 'auto'}, it shares no thread with another primary dataflow. */
@@ -183,7 +209,7 @@ final class SlotAllocator {
         return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : threadCount;
     }
 
-    private boolean isUsable(Generation copy) {
+    private boolean hasUsableSlots(Generation copy) {
         return copy.tasks().size() == taskCount && usable.containsAll(copy.tasks());
     }
 

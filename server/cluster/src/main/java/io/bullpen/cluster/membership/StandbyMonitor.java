@@ -3,6 +3,7 @@ package io.bullpen.cluster.membership;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scheduler;
 import java.time.Duration;
 
@@ -13,8 +14,10 @@ final class StandbyMonitor {
     /** Before a planned takeover, a standby keeps up for this long, so that the JIT compiler has optimized its plan. */
     private static final int MIN_CURRENT_MILLIS = 2000;
 
-    private static final long FIRST_LAG_TIMEOUT_MILLIS = 60_000;
-    private static final int MAX_TIMEOUT_DOUBLINGS = 5;
+    private static final ExponentialBackoff LAG_TIMEOUT = new ExponentialBackoff(60_000, 5);
+
+    /** Applies to a standby that has been current, and so needs no time to restore its state. */
+    private static final ExponentialBackoff RELAPSE_TIMEOUT = new ExponentialBackoff(10_000, 5);
     /** A standby's writers are idle, and Kafka forgets an idle transactional ID after a week by default. */
     private static final long MAX_AGE_MILLIS = Duration.ofDays(3).toMillis();
 
@@ -54,6 +57,17 @@ final class StandbyMonitor {
         return lagMillis <= MAX_SUSPICION_LAG_MILLIS;
     }
 
+    boolean isCurrent() {
+        return lastCurrentMillis > lastBehindMillis;
+    }
+
+    /** Returns true if the standby has been current, and has since lagged for long enough to try other workers. */
+    boolean hasFallenBehind() {
+        return lastCurrentMillis > startMillis
+                && clock.getElapsedMillis() - lastCurrentMillis
+                        > RELAPSE_TIMEOUT.computeMillis(backoff.getFailureCount());
+    }
+
     boolean isReadyForHandover() {
         return lastCurrentMillis - lastBehindMillis >= MIN_CURRENT_MILLIS;
     }
@@ -64,8 +78,7 @@ final class StandbyMonitor {
      */
     boolean pollFailure(DataflowEntry dataflow, Generation standby) {
         long nowMillis = clock.getElapsedMillis();
-        if (nowMillis - lastCurrentMillis
-                > FIRST_LAG_TIMEOUT_MILLIS << Math.min(backoff.getFailureCount(), MAX_TIMEOUT_DOUBLINGS)) {
+        if (nowMillis - lastCurrentMillis > LAG_TIMEOUT.computeMillis(backoff.getFailureCount())) {
             backoff.onFailure("the standby did not keep up");
             return true;
         }

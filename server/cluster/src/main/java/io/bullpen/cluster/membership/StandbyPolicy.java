@@ -10,24 +10,28 @@ import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Adds and removes the standbys of one active generation, and decides when one takes over: at once if the active
- * generation may have failed, and when it is ready if the dataflow has to move to other threads.
+ * generation may have failed or has a degraded worker, and when it is ready if the dataflow has to move to other threads.
  */
 final class StandbyPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(StandbyPolicy.class);
     /** A dataflow that has not moved by then is restarted. A worker that drains waits longer than this. */
     private static final int HANDOVER_TIMEOUT_MILLIS = 20_000;
-    /** The timeout while no worker of the active generation is about to exit. */
+    /** The timeout while no worker of the active generation is slow or about to exit. */
     private static final int RESCALE_TIMEOUT_MILLIS = 60_000;
     /** With more unread records, output is late anyway, and a second copy would compete with the first. */
     private static final long MAX_BACKLOG_RECORDS = 4_000_000;
@@ -44,6 +48,9 @@ final class StandbyPolicy {
 
     private long nextPingMillis = Long.MIN_VALUE;
 
+    /** The workers of the last standby that fell behind. */
+    private Set<String> laggingWorkerIds = Set.of();
+
     /** {@code sender} takes the address of a worker and a message. */
     StandbyPolicy(
             Scope term, Membership membership, GenerationPreparer preparer, BiConsumer<String, NodeMessage> sender) {
@@ -53,7 +60,7 @@ final class StandbyPolicy {
         this.sender = sender;
     }
 
-    /** Returns a takeover if {@code active} may have failed in a way that does not affect one of its standbys. */
+    /** Returns a takeover if {@code active} may have failed, or is delayed, in a way that does not affect one of its standbys. */
     Optional<DataflowChange> pollFailover(
             Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status) {
         if (active.standbys().isEmpty()) {
@@ -68,18 +75,28 @@ final class StandbyPolicy {
         int workerCount = catalog.countAssignedWorkers();
         Predicate<Generation> isSuspected =
                 copy -> copy.tasks().stream().anyMatch(slot -> membership.isSuspected(slot, workerCount));
-        var failures = membership.findFailures(dataflow.id(), active.number());
+        var failures = membership.findFailures(dataflow.id(), active.number()).getFailuresByWorker();
         boolean failed = membership.hasFailed(dataflow.id(), active);
-        if ((!failed && !isSuspected.test(active))
-                || failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
+        Stream<Generation> candidates = active.standbys().stream()
+                .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
+        if (!failed && !isSuspected.test(active)) {
+            return active.tasks().stream()
+                    .filter(membership::isDegraded)
+                    .findFirst()
+                    .flatMap(degraded -> candidates
+                            .filter(standby -> getMonitor(standby).isCurrent() && !isImpaired(standby))
+                            .findFirst()
+                            .map(standby -> proposeTakeover(
+                                    dataflow, standby, "worker %s is slow".formatted(degraded.workerId()))));
+        }
+        if (failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
             return Optional.empty();
         }
-        return active.standbys().stream()
-                .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby))
+        return candidates
                 .filter(standby -> failed
                         ? getMonitor(standby).canReplaceFailed()
                         : getMonitor(standby).canReplaceSuspected())
-                .findFirst()
+                .min(Comparator.comparing(this::isImpaired))
                 .map(standby -> proposeTakeover(
                         dataflow,
                         standby,
@@ -92,16 +109,27 @@ final class StandbyPolicy {
     Optional<DataflowChange> pollPlacement(
             Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status, SlotAllocator allocator) {
         boolean moving = !allocator.isWellPlaced(active);
-        boolean draining = active.tasks().stream().anyMatch(membership::isDraining);
-        long waitedMillis = placement.measureAgeMillis((moving ? 1 : 0) + (draining ? 1 : 0), term.getElapsedMillis());
+        boolean evacuating = active.tasks().stream()
+                .anyMatch(
+                        slot -> membership.isDraining(slot) || (membership.isSlow(slot) && !allocator.isUsable(slot)));
+        long waitedMillis =
+                placement.measureAgeMillis((moving ? 1 : 0) + (evacuating ? 1 : 0), term.getElapsedMillis());
         for (Generation standby : active.standbys()) {
             if (standby.tasks().stream().anyMatch(membership::isAwaited)) {
                 return Optional.empty();
             }
             boolean needed = moving
-                    ? allocator.isWellPlaced(standby) || (draining && allocator.canReplace(standby, active))
-                    : allocator.isReplica(standby);
-            if (getMonitor(standby).pollFailure(dataflow, standby) || !needed) {
+                    ? allocator.isWellPlaced(standby) || (evacuating && allocator.canReplace(standby, active))
+                    : allocator.isReplica(standby) || isLastResort(standby, allocator);
+            boolean lagging = !moving
+                    && getMonitor(standby).hasFallenBehind()
+                    && !hasBacklog(dataflow, status)
+                    && allocator.hasAlternative(standby);
+            if (lagging) {
+                laggingWorkerIds = standby.listWorkerIds();
+                backoff.onFailure("the standby fell behind");
+            }
+            if (lagging || getMonitor(standby).pollFailure(dataflow, standby) || !needed) {
                 LOGGER.info("Removing standby {} of dataflow {}", standby.number(), dataflow.id());
                 monitors.remove(standby.number());
                 return Optional.of(new DataflowChange.RemoveStandby(standby.number()));
@@ -114,7 +142,7 @@ final class StandbyPolicy {
                 && (allocator.getTaskCount() == 0
                         || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
                         || dataflow.isSideOutputPass()
-                        || waitedMillis > (draining ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
+                        || waitedMillis > (evacuating ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
             return Optional.of(new DataflowChange.ProposeGeneration());
         }
         return pollAddition(catalog, dataflow, active, status, allocator);
@@ -126,15 +154,19 @@ final class StandbyPolicy {
         Optional<List<Generation.TaskSlot>> slots = !allocator.isWellPlaced(active)
                 ? Optional.of(allocator.chooseSuccessorSlots(active))
                         .filter(_ -> active.standbys().isEmpty())
-                : allocator.chooseReplicaSlots().filter(_ -> !hasBacklog(dataflow, status));
+                : allocator.chooseReplicaSlots(laggingWorkerIds).filter(_ -> !hasBacklog(dataflow, status));
+        // A degraded worker soon either recovers, or is slow and no longer offered.
         if (slots.isEmpty()
+                || slots.get().stream().anyMatch(slot -> membership.isDegraded(slot) && !membership.isSlow(slot))
                 || !membership.isSettled()
                 || !status.isRunning(dataflow)
                 || !backoff.allowsStart(term.getElapsedMillis())) {
             startCheckpoint.reset();
             return Optional.empty();
         }
-        if (startCheckpoint.isAwaited(dataflow, active, status)) {
+        // A degraded worker would delay the checkpoint by more than a replay from the last one takes.
+        if (active.tasks().stream().noneMatch(membership::isDegraded)
+                && startCheckpoint.isAwaited(dataflow, active, status)) {
             return Optional.empty();
         }
         if (hasBacklog(dataflow, status)) {
@@ -151,6 +183,21 @@ final class StandbyPolicy {
             return new DataflowChange.AddStandby(
                     SlotChanges.computeChanges(catalog.listAssignedSlots(), slots.get()), checkpoint);
         });
+    }
+
+    private boolean isImpaired(Generation copy) {
+        return copy.tasks().stream().anyMatch(slot -> membership.isDegraded(slot) || membership.isSlow(slot));
+    }
+
+    /** Returns true if {@code standby} keeps up in spite of slow workers, and there would be none without it. */
+    private boolean isLastResort(Generation standby, SlotAllocator allocator) {
+        Map<Boolean, List<Generation.TaskSlot>> slotsBySlowness = standby.tasks().stream()
+                .collect(Collectors.partitioningBy(slot -> membership.isSlow(slot) && !membership.isDraining(slot)));
+        return !slotsBySlowness.getOrDefault(true, List.of()).isEmpty()
+                && slotsBySlowness.getOrDefault(false, List.of()).stream().allMatch(allocator::isUsable)
+                && allocator.hasRoomFor(standby)
+                && !allocator.hasAlternative(standby)
+                && !getMonitor(standby).hasFallenBehind();
     }
 
     private StandbyMonitor getMonitor(Generation standby) {

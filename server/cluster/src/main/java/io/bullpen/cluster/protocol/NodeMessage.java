@@ -4,6 +4,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.CpuSample;
 import io.bullpen.statistics.SampleReport;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public sealed interface NodeMessage {
      * @param silentPeer true if the heartbeats of another worker have stopped arriving
      * @param draining true if the worker wants to exit once it has no task
      * @param warming true until the worker has run the current plans on synthetic rows
+     * @param cpu what the worker has received from its machine since its previous heartbeat
      * @param failures the generations in which a task of this worker has failed
      */
     record Heartbeat(
@@ -34,6 +36,7 @@ public sealed interface NodeMessage {
             boolean silentPeer,
             boolean draining,
             boolean warming,
+            CpuSample cpu,
             List<TaskStatus> tasks,
             List<GenerationFailure> failures)
             implements NodeMessage {}
@@ -68,11 +71,16 @@ public sealed interface NodeMessage {
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 
-    /** Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show. */
-    record Probe() implements NodeMessage {}
+    /**
+     * Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show.
+     *
+     * @param elapsedMillis the leader's monotonic clock
+     * @param benchmark true if the next heartbeats must show the worker's speed, even if it is idle
+     */
+    record Probe(long elapsedMillis, boolean benchmark) implements NodeMessage {}
 
-    /** Answers a {@link Probe}, with the time of the worker's clock. */
-    record ProbeReply(WorkerIdentity worker, long epochMillis) implements NodeMessage {}
+    /** Answers the {@link Probe} of {@code probeMillis}, with the time of the worker's clock. */
+    record ProbeReply(WorkerIdentity worker, long probeMillis, long epochMillis) implements NodeMessage {}
 
     /**
      * Tests the links between two workers. It travels from the leader to {@code address}, to {@code peerAddress}, and back

@@ -18,6 +18,8 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.task.Task;
+import io.bullpen.environment.CpuMeter;
+import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +46,12 @@ public final class Worker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final int HEARTBEATS_PER_LOAD_REPORT = 16;
 
+    /** They last until after the next probe. */
+    private static final int BENCHMARKS_PER_REQUEST = 7;
+
     private final NodeMessage.WorkerIdentity identity;
     private final NodeEnvironment environment;
+    private final CpuMeter cpuMeter;
     private final TaskThreads taskThreads;
     private final Scope scope;
     private final CatalogLog catalogLog;
@@ -63,6 +70,7 @@ public final class Worker implements AutoCloseable {
 
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final AtomicInteger dueBenchmarkCount = new AtomicInteger();
     private boolean draining;
     private long heartbeatCount;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
@@ -78,6 +86,7 @@ public final class Worker implements AutoCloseable {
             NodeEnvironment environment,
             int threadCount,
             Function<String, Scheduler> threadFactory,
+            CpuMeter cpuMeter,
             TaskSettings settings,
             long warmUpLimitMillis) {
         long incarnation = environment.scheduler().getEpochMillis();
@@ -88,7 +97,8 @@ public final class Worker implements AutoCloseable {
                 threadCount,
                 settings.getMaxResidentBytes() * threadCount);
         this.environment = environment;
-        taskThreads = new TaskThreads(threadCount, threadFactory);
+        this.cpuMeter = cpuMeter;
+        taskThreads = new TaskThreads(threadCount, threadFactory.andThen(cpuMeter::meterThread));
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
@@ -213,11 +223,14 @@ public final class Worker implements AutoCloseable {
             scope.execute(() -> peers.onHeartbeat(address));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
-        } else if (message instanceof NodeMessage.Probe) {
+        } else if (message instanceof NodeMessage.Probe(long probeMillis, boolean benchmark)) {
+            if (benchmark) {
+                dueBenchmarkCount.set(BENCHMARKS_PER_REQUEST);
+            }
             leaderVerifier
                     .findLeader()
                     .ifPresent(leader -> environment.sendToLeader(
-                            leader, new NodeMessage.ProbeReply(identity, scope.getEpochMillis())));
+                            leader, new NodeMessage.ProbeReply(identity, probeMillis, scope.getEpochMillis())));
         } else if (message instanceof NodeMessage.LinkProbe probe) {
             forwardProbe(probe);
         } else if (message instanceof NodeMessage.DuplicateId duplicate
@@ -303,6 +316,9 @@ public final class Worker implements AutoCloseable {
         scope.schedule(heartbeatIntervalMillis, () -> {
             peers.sendHeartbeats();
             sendHeartbeat();
+            if (dueBenchmarkCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+                cpuMeter.requestBenchmark();
+            }
             scheduleHeartbeat();
         });
     }
@@ -316,6 +332,7 @@ public final class Worker implements AutoCloseable {
 
     private void sendHeartbeat() {
         Catalog catalog = catalogLog.getCatalog();
+        CpuSample cpu = cpuMeter.takeSample();
         LeaderEntry leader = leaderVerifier.findLeader().orElse(null);
         if (leader != null) {
             environment.sendToLeader(
@@ -328,6 +345,7 @@ public final class Worker implements AutoCloseable {
                             peers.hasSilentPeer(heartbeatIntervalMillis),
                             draining,
                             warmUps.isWarming(),
+                            cpu,
                             heartbeatCount++ % HEARTBEATS_PER_LOAD_REPORT == 0
                                     ? listStatuses()
                                     : listStatuses().stream()

@@ -122,6 +122,15 @@ class DemandEstimatorTest {
     }
 
     @Test
+    void addsNoTasksWhileEveryThreadWaitsForHalfOfTheTime() {
+        rate = 6e6;
+        maxThroughput = 5e6;
+        runFor(Duration.ofMinutes(2));
+
+        assertThat(taskCounts).containsExactly(8);
+    }
+
+    @Test
     void addsNoTasksForABurstThatDrainsSoon() {
         runFor(Duration.ofMinutes(5));
         rate = 25e6;
@@ -173,7 +182,8 @@ class DemandEstimatorTest {
                     (long) committedNanos,
                     (long) acceptedCount,
                     (long) unreadCount,
-                    stateShares));
+                    stateShares,
+                    readCount * actualNanos / 1e9 / seconds / demand.taskCount()));
         }
     }
 }

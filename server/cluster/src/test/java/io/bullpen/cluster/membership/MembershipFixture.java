@@ -2,6 +2,7 @@ package io.bullpen.cluster.membership;
 
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.simulation.SimulatedProcess;
@@ -35,6 +36,7 @@ abstract class MembershipFixture {
                 false,
                 draining,
                 false,
+                CpuSample.EMPTY,
                 List.of(),
                 failures);
     }

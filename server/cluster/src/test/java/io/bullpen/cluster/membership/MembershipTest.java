@@ -116,7 +116,7 @@ class MembershipTest extends MembershipFixture {
     void usesOneExcludedWorkerIfThereIsNoOther() {
         runHeartbeats(1000);
         for (String id : List.of("b", "a", "c")) {
-            membership.countLinkFailure(id, membership.findFailures(1, 1));
+            membership.findFailures(1, 1).countLinkFailure(id);
             runHeartbeats(100);
         }
 
@@ -129,9 +129,9 @@ class MembershipTest extends MembershipFixture {
         failuresByWorker.putAll(Map.of("a", List.of(failure), "b", List.of(failure)));
         runHeartbeats(1000);
 
-        assertThat(membership.findMostInvolved(membership.findFailures(1, 1))).isEqualTo("c");
-        assertThat(membership.hasBrokenLink(membership.findFailures(1, 1))).isTrue();
-        assertThat(membership.findFailures(1, 2)).isEmpty();
+        assertThat(membership.findFailures(1, 1).findMostInvolved()).isEqualTo("c");
+        assertThat(membership.findFailures(1, 1).hasBrokenLink()).isTrue();
+        assertThat(membership.findFailures(1, 2).getFailuresByWorker()).isEmpty();
     }
 
     private void withholdHeartbeats(List<String> workerIds, int durationMillis) {

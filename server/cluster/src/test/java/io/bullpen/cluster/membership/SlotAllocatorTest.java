@@ -12,6 +12,7 @@ import io.bullpen.catalog.StreamTiming;
 import io.bullpen.catalog.TaskDemand;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -110,7 +111,7 @@ class SlotAllocatorTest {
 
     private List<String> addStandby(int id) {
         List<Generation.TaskSlot> slots =
-                createAllocator(id).chooseReplicaSlots().orElse(List.of());
+                createAllocator(id).chooseReplicaSlots(Set.of()).orElse(List.of());
         var addition = new DataflowChange.AddStandby(
                 toChanges(slots), getGeneration(id).recovery().checkpoint());
         catalog = catalog.apply(List.of(addition.forDataflow(id)));

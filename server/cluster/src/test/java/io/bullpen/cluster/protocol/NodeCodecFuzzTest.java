@@ -7,6 +7,7 @@ import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.environment.CpuSample;
 import io.bullpen.simulation.Fuzzer;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -41,6 +42,7 @@ class NodeCodecFuzzTest {
                         false,
                         false,
                         false,
+                        new CpuSample(6, 5, 4, 3, 2, 1),
                         List.of(),
                         List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));
 

@@ -16,6 +16,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.data.Position;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,11 +51,10 @@ final class DataflowMerger {
     static final long MAX_LEAD_NANOS = 2_000_000_000;
 
     private static final int MAX_DEFERRAL_MILLIS = 180_000;
-    private static final int FIRST_TIMEOUT_MILLIS = 1000;
-    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    private static final ExponentialBackoff TIMEOUT = new ExponentialBackoff(1000, 3);
 
     /** It quadruples when the timeout doubles, so failed attempts delay the primary for a falling share of the time. */
-    private static final long FIRST_BACKOFF_MILLIS = 2000;
+    private static final ExponentialBackoff RETRY_DELAY = new ExponentialBackoff(2000, 2 * TIMEOUT.maxDoublingCount());
 
     private final ClusterControl control;
     private final NodeEnvironment environment;
@@ -194,7 +194,7 @@ final class DataflowMerger {
     /** Reads the position topic, because a heartbeat would report the checkpoint up to 400 ms later. */
     private CompletableFuture<?> resolveMerge(DataflowEntry primary, Merge merge) {
         DataflowEntry source = control.getCatalog().dataflows().get(merge.sourceId());
-        long timeoutMillis = (long) FIRST_TIMEOUT_MILLIS << countDoublings();
+        long timeoutMillis = TIMEOUT.computeMillis(failureCount);
         long remainingMillis = proposedMillis + timeoutMillis - term.getElapsedMillis();
         if (source == null || remainingMillis <= 0) {
             return cancelMerge(primary, merge);
@@ -233,13 +233,9 @@ final class DataflowMerger {
                 merge.sourceId(), merge.timeNanos(), source.checkpoint().replayPoints());
     }
 
-    private int countDoublings() {
-        return Math.min(failureCount, MAX_TIMEOUT_DOUBLINGS);
-    }
-
     private CompletableFuture<Catalog> cancelMerge(DataflowEntry primary, Merge merge) {
         LOGGER.info("Canceling the merge of dataflow {} into dataflow {}", merge.sourceId(), primary.id());
-        nextAttemptMillis = term.getElapsedMillis() + (FIRST_BACKOFF_MILLIS << (2 * countDoublings()));
+        nextAttemptMillis = term.getElapsedMillis() + RETRY_DELAY.computeMillis(2 * failureCount);
         failureCount++;
         canceledMillisBySource.put(merge.sourceId(), term.getElapsedMillis());
         boolean committed = control.getStatus().findCommittedNanos(primary) >= merge.timeNanos();
@@ -271,7 +267,7 @@ final class DataflowMerger {
                     term.getElapsedMillis() - proposedMillis);
             failureCount = 0;
             // Heartbeats have yet to show the latency that this merge causes.
-            nextAttemptMillis = term.getElapsedMillis() + FIRST_BACKOFF_MILLIS;
+            nextAttemptMillis = term.getElapsedMillis() + RETRY_DELAY.initialMillis();
             List<CatalogChange> changes =
                     new ArrayList<>(SideOutputOwnership.listDeparture(catalog, merged, owner -> !owner.primary()));
             changes.add(new CatalogChange.CompleteMerge(

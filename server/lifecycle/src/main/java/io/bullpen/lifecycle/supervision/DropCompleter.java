@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.CatalogEditor;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class DropCompleter {
     private static final Logger LOGGER = LoggerFactory.getLogger(DropCompleter.class);
     private static final int POLL_MILLIS = 1000;
-    private static final int MAX_DOUBLING_COUNT = 14;
+    private static final ExponentialBackoff RETRY_DELAY = new ExponentialBackoff(POLL_MILLIS, 14);
 
     private final ClusterControl control;
     private final CatalogEditor editor;
@@ -53,6 +54,6 @@ final class DropCompleter {
         long failureCount = catalog.failures().stream()
                 .filter(failure -> failure.followsDrop() && failure.topic().equals(topic))
                 .count();
-        return term.getElapsedMillis() + ((long) POLL_MILLIS << Math.min(failureCount - 1, MAX_DOUBLING_COUNT));
+        return term.getElapsedMillis() + RETRY_DELAY.computeMillis((int) failureCount - 1);
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.lifecycle.transaction;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * common, which may create and delete the same topics, never overlap. Any thread may call it.
  */
 public final class StatementQueue {
-    private static final long SLOW_ATTEMPT_MILLIS = 3000;
-    private static final int MAX_SLOW_DOUBLINGS = 5;
+    private static final ExponentialBackoff SLOW_ATTEMPT_TIMEOUT = new ExponentialBackoff(3000, 5);
 
     private final Executor executor;
     private final LongFunction<Executor> delayedExecutors;
@@ -145,7 +145,7 @@ public final class StatementQueue {
         private void restartTimer() {
             int timerNumber = ++timerCount;
             delayedExecutors
-                    .apply(SLOW_ATTEMPT_MILLIS << Math.min(conflictCount, MAX_SLOW_DOUBLINGS))
+                    .apply(SLOW_ATTEMPT_TIMEOUT.computeMillis(conflictCount))
                     .execute(() -> {
                         synchronized (StatementQueue.this) {
                             if (timerNumber == timerCount) {

@@ -99,12 +99,12 @@ public final class DataflowProgress {
         return new StallDiagnosis(this).explainStall().isPresent() ? State.STALLED : State.RUNNING;
     }
 
-    /** Returns why the output does not advance and what the user can do, or nothing while it advances. */
+    /** Returns what stops or delays the output, and what the user can do. */
     Optional<Problem> findProblem() {
         return switch (getState()) {
             case STARTING, RECOVERING ->
                 Optional.of(new Problem("waiting for workers to start the tasks; see SHOW WORKERS"));
-            case RUNNING -> Optional.empty();
+            case RUNNING -> new StallDiagnosis(this).findSlowWorker();
             case STALLED -> status.explainLogOutage().map(Problem::new).or(new StallDiagnosis(this)::explainStall);
             case FAILING ->
                 Optional.ofNullable(status.failuresByDataflow().get(dataflow.id()))

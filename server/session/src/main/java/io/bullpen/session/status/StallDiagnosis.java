@@ -1,6 +1,7 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.RecordCounts;
+import io.bullpen.cluster.control.ClusterStatus.WorkerStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
 import io.bullpen.sql.SqlScript;
@@ -22,8 +23,43 @@ record StallDiagnosis(DataflowProgress progress) {
 
     private static final int MAX_NAMED_PARTITION_COUNT = 10;
 
+    /** Kafka's answers wait in the queue of a thread that is this busy. */
+    private static final double SATURATED_UTILIZATION = 0.9;
+
     /** Returns the cause and what the user can do, or nothing while the output advances. */
     Optional<Problem> explainStall() {
+        return explainWaiting()
+                .map(problem -> findSlowWorker().or(this::findSaturatedWorker).orElse(problem));
+    }
+
+    /** Names a worker of the dataflow that is slower than the others, which delays the output even if it advances. */
+    Optional<Problem> findSlowWorker() {
+        return progress.status().listWorkers(progress.dataflow()).stream()
+                .filter(worker -> worker.performance().slowness() != null)
+                .min(Comparator.comparingDouble(worker -> worker.performance().relativeSpeed()))
+                .map(StallDiagnosis::explainSlowness);
+    }
+
+    static Problem explainSlowness(WorkerStatus worker) {
+        return new Problem("worker %s at %s %s; check its machine and its network"
+                .formatted(worker.id(), worker.address(), worker.performance().slowness()));
+    }
+
+    private Optional<Problem> findSaturatedWorker() {
+        return progress.status().listWorkers(progress.dataflow()).stream()
+                .max(Comparator.comparingDouble(worker -> worker.performance().utilization()))
+                .filter(worker -> worker.performance().utilization() > SATURATED_UTILIZATION)
+                .map(worker -> new Problem(
+                        "a thread of worker %s is busy all the time%s; see estimated_cpu_percent and state_bytes in SHOW QUERIES, or add workers"
+                                .formatted(
+                                        worker.id(),
+                                        findMaximum(TaskMetric.PAGED_BYTES) > 0
+                                                ? ", and state is paged to disk"
+                                                : "")));
+    }
+
+    /** Returns what the tasks wait for, as they see it. */
+    private Optional<Problem> explainWaiting() {
         long fetchWaitMillis = findMaximum(TaskMetric.FETCH_WAIT_MILLIS);
         long commitWaitMillis = findMaximum(TaskMetric.COMMIT_WAIT_MILLIS);
         Optional<PartitionStatus> stalled = progress.listBlockingPartitions().stream()

@@ -139,8 +139,13 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .forEach(worker -> problems.add(new Problem(
                         "worker %s at %s has failed, and its last heartbeat was %d s ago; check its log and start it again"
                                 .formatted(worker.id(), worker.address(), worker.heartbeatAgeMillis() / 1000))));
+        status.workers().stream()
+                .filter(worker -> worker.state() == ClusterStatus.State.SLOW)
+                .map(StallDiagnosis::explainSlowness)
+                .forEach(problems::add);
         Map<String, Problem> problemsByCause = new LinkedHashMap<>();
         Stream.concat(status.explainLogOutage().map(Problem::new).stream(), streamDataflowProblems())
+                .filter(problem -> !problems.contains(problem))
                 .forEach(problem -> problemsByCause.putIfAbsent(
                         problem.description().replaceAll("(^| )\\d[\\d.:-]*", ""), problem));
         problems.addAll(problemsByCause.values());
@@ -215,6 +220,13 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                         worker ->
                                 worker.tasks().size() - worker.listActiveTasks().size())
                 .addBoolean("warming", WorkerStatus::warming)
+                .addInteger(
+                        "speed_percent",
+                        worker -> Math.round(100 * worker.performance().relativeSpeed()))
+                .addInteger(
+                        "busy_percent",
+                        worker -> Math.round(100 * worker.performance().utilization()))
+                .addText("detail", worker -> worker.performance().slowness())
                 .build();
     }
 

@@ -20,7 +20,7 @@ record FaultInjector(
         Consumer<String> log) {
     static final int FLAP_COUNT = 10;
 
-    /** The workers' links carry this share of what the feed needs. */
+    /** A saturated link carries this share of what the feed needs. */
     private static final double SATURATED_SHARE = 0.5;
 
     private static final double LOW_QUOTA_SHARE = 0.46;
@@ -29,6 +29,9 @@ record FaultInjector(
 
     /** Three times the stall after which the leader archives waiting records. */
     private static final Duration ARCHIVING_DURATION = Duration.ofSeconds(15);
+
+    /** Exceeds the time in which a slow worker is recognized and its tasks are moved. */
+    private static final Duration SLOWNESS_DURATION = Duration.ofSeconds(20);
 
     @FunctionalInterface
     private interface NodeFault {
@@ -62,6 +65,10 @@ record FaultInjector(
             }
             case SLOW_WORKER -> pauseRepeatedly(worker, 1200, 300);
             case FLAPPING_WORKER -> pauseRepeatedly(worker, 2600, 1400);
+            case THROTTLE_WORKER -> injectLasting(throttleWorker(worker));
+            case THROTTLE_WORKER_INTERMITTENTLY -> injectIntermittent(throttleWorker(worker));
+            case THROTTLE_STANDBY_THEN_KILL_WORKER ->
+                injectLasting(throttleWorker(standby)).andThen(worker.kill());
             case KILL_STANDBY -> standby.kill();
             case PAUSE_STANDBY_THEN_KILL_WORKER -> {
                 Repair resume = standby.pause();
@@ -83,6 +90,8 @@ record FaultInjector(
             case PAUSE_BROKER -> broker.pause();
             case TERMINATE_BROKER -> broker.terminate();
             case ERASE_BROKER -> broker.killAndEraseDisk();
+            case THROTTLE_BROKER -> injectLasting(throttleBroker(broker));
+            case THROTTLE_BROKER_INTERMITTENTLY -> injectIntermittent(throttleBroker(broker));
             case KILL_WORKER_THEN_WORKER -> killDuringRecovery(worker, peer);
             case KILL_WORKER_THEN_LEADER -> killDuringRecovery(worker, leader);
             case KILL_WORKER_THEN_BROKER -> killDuringRecovery(worker, broker);
@@ -128,11 +137,13 @@ record FaultInjector(
             case CUT_LEADER_FROM_BROKER_THEN_KILL_WORKER ->
                 cutLinks(leader, List.of(broker)).andThen(worker.kill());
             case SATURATE_NETWORK -> {
-                Repair repair = sandbox.limitBandwidth(
-                        workers.stream().map(TestNode::getHost).toList(), SATURATED_SHARE);
+                Repair repair = limitBandwidth(workers).inject();
                 Thread.sleep(SATURATION_DURATION);
                 yield repair;
             }
+            case SLOW_WORKER_LINK -> injectLasting(limitBandwidth(List.of(worker)));
+            case SLOW_WORKER_LINK_INTERMITTENTLY -> injectIntermittent(limitBandwidth(List.of(worker)));
+            case SLOW_BROKER_LINK_INTERMITTENTLY -> injectIntermittent(limitBandwidth(List.of(broker)));
             case ONE_WAY_WORKER_TO_WORKER -> dropPackets(worker, peer);
             case ONE_WAY_WORKER_TO_COORDINATORS ->
                 injectIntoAll(cluster.listCoordinators(), target -> dropPackets(worker, target));
@@ -172,6 +183,30 @@ record FaultInjector(
 
     private Repair dropPackets(TestNode source, TestNode target) throws IOException, InterruptedException {
         return sandbox.dropPackets(source.getHost(), target.getHost());
+    }
+
+    private Fault limitBandwidth(List<TestNode> nodes) throws IOException, InterruptedException {
+        return sandbox.createBandwidthLimit(
+                nodes.stream().map(TestNode::getHost).toList(), SATURATED_SHARE);
+    }
+
+    /** Leaves a tenth of the time, in pauses that are too short for any timeout. */
+    private static Fault throttleWorker(TestNode worker) {
+        return ((Fault) worker::pause).repeatPeriodically(Duration.ofMillis(270), Duration.ofMillis(300));
+    }
+
+    private static Fault throttleBroker(TestNode broker) {
+        return ((Fault) broker::pause).repeatPeriodically(Duration.ofMillis(60), Duration.ofMillis(100));
+    }
+
+    private static Repair injectLasting(Fault fault) throws IOException, InterruptedException {
+        Repair repair = fault.inject();
+        Thread.sleep(SLOWNESS_DURATION);
+        return repair;
+    }
+
+    private static Repair injectIntermittent(Fault fault) throws IOException, InterruptedException {
+        return injectLasting(fault.repeatPeriodically(Duration.ofSeconds(2), Duration.ofSeconds(5)));
     }
 
     private static Repair pauseRepeatedly(TestNode node, int pauseMillis, int runMillis)

@@ -87,24 +87,29 @@ final class Sandbox {
         return () -> runCommand("ip rule delete " + rule);
     }
 
-    /** Limits each direction of each host's link to {@code share} of its current traffic. Excess packets queue, and are then dropped. */
-    Repair limitBandwidth(List<Host> hosts, double share) throws IOException, InterruptedException {
+    /**
+     * Measures the traffic of each host, and returns a fault that limits each direction of its link to {@code share} of that.
+     * Excess packets queue for up to 200 ms, and are then dropped.
+     */
+    Fault createBandwidthLimit(List<Host> hosts, double share) throws IOException, InterruptedException {
         List<String> before = Files.readAllLines(DEVICE_COUNTERS);
         Thread.sleep(MEASUREMENT_DURATION);
         List<String> after = Files.readAllLines(DEVICE_COUNTERS);
-        Repair repair = Repair.NONE;
-        for (Host host : hosts) {
-            for (int column : List.of(RECEIVED_BYTES_COLUMN, SENT_BYTES_COLUMN)) {
-                long byteCount = parseCounter(after, host, column) - parseCounter(before, host, column);
-                String control = column == SENT_BYTES_COLUMN ? "tc" : "tc -netns " + host.name();
-                String device = column == SENT_BYTES_COLUMN ? host.name() : "eth0";
-                runCommand("%s qdisc add dev %s root tbf rate %dbps burst 128kb latency 200ms"
-                        .formatted(control, device, (long)
-                                (share * (double) byteCount / (double) MEASUREMENT_DURATION.toSeconds())));
-                repair = repair.andThen(() -> runCommand("%s qdisc delete dev %s root".formatted(control, device)));
+        return () -> {
+            Repair repair = Repair.NONE;
+            for (Host host : hosts) {
+                for (int column : List.of(RECEIVED_BYTES_COLUMN, SENT_BYTES_COLUMN)) {
+                    long byteCount = parseCounter(after, host, column) - parseCounter(before, host, column);
+                    String control = column == SENT_BYTES_COLUMN ? "tc" : "tc -netns " + host.name();
+                    String device = column == SENT_BYTES_COLUMN ? host.name() : "eth0";
+                    runCommand("%s qdisc add dev %s root tbf rate %dbps burst 128kb latency 200ms"
+                            .formatted(control, device, (long)
+                                    (share * (double) byteCount / (double) MEASUREMENT_DURATION.toSeconds())));
+                    repair = repair.andThen(() -> runCommand("%s qdisc delete dev %s root".formatted(control, device)));
+                }
             }
-        }
-        return repair;
+            return repair;
+        };
     }
 
     private static long parseCounter(List<String> lines, Host host, int column) {

@@ -7,11 +7,12 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.stream.Stream;
 
-/** Behavior that a scenario reaches only in some seeds, recognized by a version of its catalog. */
+/** Behavior that a scenario reaches only in some seeds, recognized at a version of its catalog. */
 public enum Feature {
     SPLIT_KEYS,
     STRATEGY_SWITCH,
@@ -33,9 +34,11 @@ public enum Feature {
     MERGE_OF_SEVERAL_STREAMS,
     SEVERAL_QUERY_GROUPS,
     SIDE_OUTPUT_PASS,
-    SPLIT_TRANSACTION;
+    SPLIT_TRANSACTION,
+    SLOW_WORKER;
 
-    boolean occursIn(Catalog catalog, SimulatedLog log) {
+    boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
+        SimulatedLog log = cluster.getLog();
         return switch (this) {
             case SPLIT_KEYS ->
                 catalog.plans().values().stream()
@@ -111,6 +114,10 @@ public enum Feature {
                 catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
             case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
+            case SLOW_WORKER ->
+                cluster.findLeader().stream()
+                        .flatMap(leader -> leader.getStatus().workers().stream())
+                        .anyMatch(worker -> worker.state() == ClusterStatus.State.SLOW);
             case TRUNCATED_CATALOG ->
                 log.listOffsets(Namespace.DEFAULT.getCatalogPartition().topic())
                                 .getFirst()

@@ -59,6 +59,7 @@ public final class Scenario {
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
     private final boolean beginsWithStall;
     private final boolean hasSpareWorkers;
+    private final boolean hasSlowMachines;
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
@@ -98,6 +99,7 @@ public final class Scenario {
         random = simulator.getRandom();
         beginsWithStall = random.nextInt(8) == 0;
         hasSpareWorkers = seed % 2 != 0;
+        hasSlowMachines = Math.floorMod(seed, 7) < 2;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 500 * Math.floorMod(seed, 5),
@@ -150,6 +152,9 @@ public final class Scenario {
         if (hasSpareWorkers) {
             standbyFaults.addSpareWorkers();
             scheduleRandomly(random.nextInt(2, 7), standbyFaults::injectFault);
+        }
+        if (hasSlowMachines) {
+            scheduleRandomly(random.nextInt(1, 5), new SlowFaults(simulator, cluster)::injectFault);
         }
         feeds.forEach(feed -> feed.scheduleRecords(300, DURATION_MILLIS));
         scheduleRandomly(
@@ -237,7 +242,7 @@ public final class Scenario {
                         .computeIfAbsent(table, _ -> new LinkedHashSet<>())
                         .addAll(stream.arrivalBounds()));
         Arrays.stream(Feature.values())
-                .filter(feature -> feature.occursIn(catalog, cluster.getLog()))
+                .filter(feature -> feature.occursIn(catalog, cluster))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));
     }
 

@@ -106,6 +106,7 @@ public final class SimulatedCluster {
                 environment,
                 threadCount,
                 _ -> getProcess(name).createThread(),
+                getProcess(name).getCpu(),
                 settings,
                 /* warmUpLimitMillis= */ 0);
         workers.put(name, worker);

@@ -50,7 +50,15 @@ class ForeignClusterTest extends ClusterFixture {
     void admitsNoWorkerOfCopy(@TempDir Path spillDirectory) {
         NodeEnvironment environment = createCopiedEnvironment("copied-worker");
         TaskSettings settings = TaskSettings.forHeap(64 << 20, spillDirectory);
-        new Worker("copied-worker", environment, 1, _ -> environment.scheduler(), settings, 0).start();
+        new Worker(
+                        "copied-worker",
+                        environment,
+                        1,
+                        _ -> environment.scheduler(),
+                        new SimulatedProcess(simulator).getCpu(),
+                        settings,
+                        0)
+                .start();
 
         runFeed(5000);
 

@@ -153,8 +153,6 @@ class StandbyTest extends ClusterFixture {
     @Test
     void keepsAMergeInTheCatalogUntilALaggingStandbyHasLoadedItsState() {
         int standbyNumber = getGeneration().lastNumber();
-        cluster.startWorker("third", 2);
-        runFeed(1000);
         cluster.getNetwork().cutLink("worker", "spare", 30_000);
         execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
         runFeed(29_000);

@@ -1,0 +1,13 @@
+package io.bullpen.environment;
+
+/** Measures how fast the machine runs this process. Any thread may call it. */
+public interface CpuMeter {
+    /** Returns a scheduler that runs its actions on {@code thread}, and includes them in the samples. */
+    Scheduler meterThread(Scheduler thread);
+
+    /** Returns the measurements since the previous call. */
+    CpuSample takeSample();
+
+    /** Keeps one metered thread busy for about 20 ms, so that the next sample shows the speed of an idle process too. */
+    void requestBenchmark();
+}

@@ -1,0 +1,74 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.cluster.protocol.NodeMessage;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The failures that workers report for one generation, and the worker to which they are attributed. */
+final class FailureReports {
+    private final SortedMap<String, Member> members;
+    private final SortedMap<String, NodeMessage.GenerationFailure> failuresByWorker = new TreeMap<>();
+
+    FailureReports(SortedMap<String, Member> members, int dataflowId, int generation) {
+        this.members = members;
+        members.forEach((id, member) -> member.getHeartbeat().failures().stream()
+                .filter(failure -> failure.dataflowId() == dataflowId && failure.generation() == generation)
+                .forEach(failure -> failuresByWorker.put(id, failure)));
+    }
+
+    static Stream<Member> streamUnreachable(Map<String, Member> members, NodeMessage.GenerationFailure failure) {
+        return members.values().stream()
+                .filter(member -> failure.unreachableAddresses().contains(member.getAddress()));
+    }
+
+    SortedMap<String, NodeMessage.GenerationFailure> getFailuresByWorker() {
+        return failuresByWorker;
+    }
+
+    /** Returns the worker that most reports involve, as the reporter or as an unreachable peer. */
+    String findMostInvolved() {
+        SortedMap<String, Integer> counts = new TreeMap<>();
+        failuresByWorker.forEach((reporter, failure) -> {
+            counts.merge(reporter, Math.max(1, failure.unreachableAddresses().size()), Integer::sum);
+            streamUnreachable(members, failure)
+                    .forEach(peer -> counts.merge(peer.getIdentity().id(), 1, Integer::sum));
+        });
+        // The two ends of one link tie, so earlier broken links count too.
+        members.values().stream()
+                .flatMap(member -> member.unlinkedPeers.stream())
+                .forEach(peer -> counts.computeIfPresent(peer.getIdentity().id(), (_, count) -> count + 2));
+        return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    /** Returns true if a worker that is reported as unreachable still sends heartbeats. */
+    boolean hasBrokenLink() {
+        return failuresByWorker.values().stream()
+                .flatMap(failure -> streamUnreachable(members, failure))
+                .anyMatch(Member::isAvailable);
+    }
+
+    /**
+     * Excludes a worker at once and until its reported links work, because a generation on the same workers would wait for
+     * the same link to time out.
+     */
+    void countLinkFailure(String workerId) {
+        Member member = Objects.requireNonNull(members.get(workerId));
+        member.countFailure(2);
+        for (Member peer : members.values()) {
+            if (peer.unlinkedPeers.remove(member)) {
+                member.unlinkedPeers.add(peer);
+            }
+        }
+        failuresByWorker.forEach((reporter, failure) -> {
+            if (reporter.equals(workerId)) {
+                streamUnreachable(members, failure).forEach(member.unlinkedPeers::add);
+            } else if (failure.unreachableAddresses().contains(member.getAddress())) {
+                member.unlinkedPeers.add(Objects.requireNonNull(members.get(reporter)));
+            }
+        });
+    }
+}

@@ -1,0 +1,127 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.dataflow.protocol.TaskMetric;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares the speeds of all workers, and decides which of the slow ones the cluster is better without. */
+final class SpeedComparison {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpeedComparison.class);
+
+    private final Collection<Member> members;
+
+    /** The slow workers whose state has fit into the memory of the others. Later growth does not bring them back. */
+    private final Set<Member> dispensable = new HashSet<>();
+
+    SpeedComparison(Collection<Member> members) {
+        this.members = members;
+    }
+
+    /** Judges the samples that have arrived since the previous call. */
+    void compareWorkers() {
+        List<Member> running = members.stream()
+                .filter(member -> !member.getDetector().hasFailed())
+                .toList();
+        List<Member> assigned = running.stream()
+                .filter(member -> !member.getHeartbeat().tasks().isEmpty())
+                .toList();
+        long maxAgeMillis = NodeEnvironment.computeHeartbeatIntervalMillis(assigned.size()) * 3L / 2;
+        double medianSpeed = findUpperMedian(running, speed -> speed.getReferenceSpeed(maxAgeMillis));
+        // A saturated network delays the replies of all workers that have tasks, and of no others.
+        long medianRoundTripMillis =
+                (long) -findUpperMedian(assigned.size() > 1 ? assigned : running, speed -> -speed.getRoundTripMillis());
+        for (Member member : running) {
+            WorkerSpeed speed = member.getSpeed();
+            boolean wasSlow = speed.isSlow();
+            speed.compareWithMedian(medianSpeed, medianRoundTripMillis);
+            if (speed.isSlow() && !wasSlow) {
+                LOGGER.warn(
+                        "Worker {} {}",
+                        member.getIdentity().id(),
+                        speed.describePerformance().slowness());
+            } else if (wasSlow && !speed.isSlow()) {
+                LOGGER.info("Worker {} is no longer slow", member.getIdentity().id());
+            }
+        }
+        dispensable.removeIf(member -> !member.getSpeed().isSlow());
+        for (Member member : running) {
+            if (member.getSpeed().isSlow() && !dispensable.contains(member) && fitsWithout(member)) {
+                dispensable.add(member);
+            }
+        }
+    }
+
+    /** Returns true if the idle workers must show their speed too, because one of them may replace a degraded one. */
+    boolean needsBenchmarks() {
+        return members.stream()
+                .anyMatch(member -> member.getState() == ClusterStatus.State.ACTIVE
+                        && member.getSpeed().isDegraded());
+    }
+
+    /**
+     * Returns the available workers that together are fastest. Tasks get equal work, so the speed of a set is that of its
+     * slowest worker, times its threads.
+     */
+    List<Member> selectWorkers() {
+        List<Member> selected =
+                new ArrayList<>(members.stream().filter(Member::isAvailable).toList());
+        List<Member> slowestFirst = selected.stream()
+                .filter(dispensable::contains)
+                .sorted(Comparator.comparingDouble(member -> member.getSpeed().getLowestSpeed()))
+                .toList();
+        int threadCount = selected.stream()
+                .mapToInt(member -> member.getIdentity().threadCount())
+                .sum();
+        double bestThroughput = 0;
+        int omittedCount = 0;
+        for (int index = 0; index <= slowestFirst.size() && threadCount > 0; index++) {
+            double speed = index < slowestFirst.size()
+                    ? slowestFirst.get(index).getSpeed().getLowestSpeed()
+                    : 1;
+            if (speed * threadCount >= bestThroughput) {
+                bestThroughput = speed * threadCount;
+                omittedCount = index;
+            }
+            threadCount -= index < slowestFirst.size()
+                    ? slowestFirst.get(index).getIdentity().threadCount()
+                    : 0;
+        }
+        selected.removeAll(Set.copyOf(slowestFirst.subList(0, omittedCount)));
+        return selected;
+    }
+
+    /** Paging would cost more than a slow worker does. Standbys are not counted, because they give way. */
+    private boolean fitsWithout(Member slow) {
+        long stateBytes = members.stream()
+                .filter(member -> !member.getDetector().hasFailed())
+                .flatMap(member -> member.getHeartbeat().tasks().stream())
+                .filter(task -> task.standby() == null)
+                .mapToLong(task -> task.metrics().getOrDefault(TaskMetric.STATE_BYTES, 0L))
+                .sum();
+        return stateBytes
+                <= members.stream()
+                        .filter(member -> member.isAvailable() && !member.equals(slow) && !dispensable.contains(member))
+                        .mapToLong(member -> member.getIdentity().stateMemoryBytes())
+                        .sum();
+    }
+
+    /** Of two workers, the faster one is the median. */
+    private static double findUpperMedian(List<Member> workers, ToDoubleFunction<WorkerSpeed> measure) {
+        return workers.stream()
+                .map(Member::getSpeed)
+                .mapToDouble(measure)
+                .sorted()
+                .skip(workers.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+}

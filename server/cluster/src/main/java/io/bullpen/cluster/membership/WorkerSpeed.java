@@ -1,0 +1,195 @@
+package io.bullpen.cluster.membership;
+
+import io.bullpen.cluster.control.WorkerPerformance;
+import io.bullpen.environment.CpuSample;
+import io.bullpen.environment.ExponentialBackoff;
+import io.bullpen.environment.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one worker process with the median worker. There are two levels, because the two remedies differ in cost.
+ *
+ * <ul>
+ *   <li>It is <em>degraded</em> while it delays its tasks. That takes a fraction of a second to see, and is enough for a
+ *       takeover by a standby.
+ *   <li>It is <em>slow</em> once it has been degraded for 2 s, at once or in several episodes. It then loses its tasks, until
+ *       it has been fast for a probation that doubles with each relapse.
+ * </ul>
+ *
+ * See {@code journal/slow-workers.md}.
+ */
+final class WorkerSpeed {
+    /** Healthy machines differ by less, with their hyperthreads and their generations. */
+    private static final double MAX_SLOW_SPEED = 0.55;
+
+    private static final double MIN_RECOVERED_SPEED = 0.7;
+
+    /** The part of the time that a worker may lose for good. So a slower machine with little to do keeps its tasks. */
+    private static final double TOLERATED_LOSS = 0.25;
+
+    /** The lost time beyond {@link #TOLERATED_LOSS} from which a worker is degraded. */
+    private static final int DEGRADED_LOSS_MILLIS = 300;
+
+    private static final int MAX_LOSS_MILLIS = 450;
+
+    /** A step and its commit need about ten messages in sequence, so this much adds over half a second to every result. */
+    private static final int MAX_EXTRA_ROUND_TRIP_MILLIS = 100;
+
+    /** The fastest of these counts, because one reply can wait behind a large message. */
+    private static final int ROUND_TRIP_COUNT = 3;
+
+    private static final int SLOW_DEGRADED_MILLIS = 2000;
+
+    /** Limits what one sample adds, so that a single pause of any length does not make a worker slow. */
+    private static final int MAX_DEGRADED_MILLIS_PER_SAMPLE = 500;
+
+    /** The rate at which a healthy worker's earlier episodes are forgotten. */
+    private static final double DEGRADED_DECAY = 1.0 / 50;
+
+    private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, 6);
+    private static final int RELAPSE_MEMORY_MILLIS = 1_800_000;
+    private static final double AVERAGING_MILLIS = 2000;
+
+    private final Scheduler clock;
+    private final List<CpuSample> pendingSamples = new ArrayList<>();
+    private final Deque<Long> roundTripsMillis = new ArrayDeque<>();
+    private CpuSample latest = CpuSample.EMPTY;
+    private long latestMillis;
+    private double averageSpeed;
+    private double relativeSpeed = 1;
+    private double utilization;
+    private double lossMillis;
+    private long extraRoundTripMillis;
+    private double degradedMillis;
+    private boolean slow;
+    private int relapseCount;
+
+    /** When the worker was last too slow for its probation. */
+    private long lastSlowMillis = Long.MIN_VALUE;
+
+    /** The lowest relative speed since it became slow. It never rises, so the placement does not alternate with it. */
+    private double lowestSpeed = 1;
+
+    WorkerSpeed(Scheduler clock) {
+        this.clock = clock;
+    }
+
+    void addSample(CpuSample sample) {
+        if (sample.referenceNanos() > 0) {
+            averageSpeed = latest.equals(CpuSample.EMPTY)
+                    ? sample.computeSpeed()
+                    : updateAverage(averageSpeed, sample.computeSpeed(), sample);
+            latest = sample;
+            latestMillis = clock.getElapsedMillis();
+            pendingSamples.add(sample);
+        }
+    }
+
+    /** Returns true if another probe should follow at once, because this one may be the first of a slow link. */
+    boolean addRoundTrip(long roundTripMillis) {
+        roundTripsMillis.addLast(roundTripMillis);
+        if (roundTripsMillis.size() > ROUND_TRIP_COUNT) {
+            roundTripsMillis.removeFirst();
+        }
+        return roundTripMillis > MAX_EXTRA_ROUND_TRIP_MILLIS && getRoundTripMillis() <= MAX_EXTRA_ROUND_TRIP_MILLIS;
+    }
+
+    long getRoundTripMillis() {
+        return roundTripsMillis.size() < ROUND_TRIP_COUNT ? 0 : Collections.min(roundTripsMillis);
+    }
+
+    /**
+     * Returns the speed with which the others are compared. It is 0 if the last sample is older than {@code maxAgeMillis},
+     * or the first worker to report a pause of all machines would seem to be the only one.
+     */
+    double getReferenceSpeed(long maxAgeMillis) {
+        return clock.getElapsedMillis() - latestMillis > maxAgeMillis
+                ? 0
+                : Math.min(averageSpeed, latest.computeSpeed());
+    }
+
+    /** Judges the samples since the previous call. */
+    void compareWithMedian(double medianSpeed, long medianRoundTripMillis) {
+        extraRoundTripMillis = getRoundTripMillis() - medianRoundTripMillis;
+        for (CpuSample sample : pendingSamples) {
+            judgeSample(sample, medianSpeed > 0 ? Math.min(1, sample.computeSpeed() / medianSpeed) : 1);
+        }
+        pendingSamples.clear();
+    }
+
+    boolean isDegraded() {
+        return lossMillis >= DEGRADED_LOSS_MILLIS || hasSlowLink();
+    }
+
+    boolean isSlow() {
+        return slow;
+    }
+
+    double getLowestSpeed() {
+        return lowestSpeed;
+    }
+
+    WorkerPerformance describePerformance() {
+        return new WorkerPerformance(relativeSpeed, utilization, describeSlowness());
+    }
+
+    private void judgeSample(CpuSample sample, double speed) {
+        double elapsedMillis = sample.elapsedMicros() / 1e3;
+        relativeSpeed = updateAverage(relativeSpeed, speed, sample);
+        utilization = updateAverage(utilization, sample.computeUtilization(), sample);
+        double loss = speed > MAX_SLOW_SPEED
+                ? 0
+                : Math.min(1 - speed, sample.computeStalledShare() + sample.computeUtilization() * (1 - speed));
+        lossMillis = Math.clamp(lossMillis + (loss - TOLERATED_LOSS) * elapsedMillis, 0, MAX_LOSS_MILLIS);
+        boolean delaying = hasSlowLink() || (isDegraded() && loss > TOLERATED_LOSS);
+        degradedMillis = delaying
+                ? degradedMillis + Math.min(elapsedMillis, MAX_DEGRADED_MILLIS_PER_SAMPLE)
+                : Math.max(0, degradedMillis - DEGRADED_DECAY * elapsedMillis);
+        updateProbation();
+    }
+
+    private void updateProbation() {
+        long nowMillis = clock.getElapsedMillis();
+        if (!slow && degradedMillis >= SLOW_DEGRADED_MILLIS) {
+            slow = true;
+            relapseCount = nowMillis > lastSlowMillis + RELAPSE_MEMORY_MILLIS ? 0 : relapseCount + 1;
+            lowestSpeed = 1;
+        }
+        if (slow && (isDegraded() || relativeSpeed < MIN_RECOVERED_SPEED)) {
+            lastSlowMillis = nowMillis;
+            // More threads do not compensate for a slow link.
+            lowestSpeed = Math.min(lowestSpeed, hasSlowLink() ? 0 : relativeSpeed);
+        } else if (slow && nowMillis - lastSlowMillis >= PROBATION.computeMillis(relapseCount)) {
+            slow = false;
+            // One more episode is a relapse.
+            degradedMillis = SLOW_DEGRADED_MILLIS - MAX_DEGRADED_MILLIS_PER_SAMPLE;
+        }
+    }
+
+    private boolean hasSlowLink() {
+        return extraRoundTripMillis > MAX_EXTRA_ROUND_TRIP_MILLIS;
+    }
+
+    private @Nullable String describeSlowness() {
+        if (lossMillis >= DEGRADED_LOSS_MILLIS || (slow && relativeSpeed < MIN_RECOVERED_SPEED)) {
+            return "runs at %.0f%% of the speed of the other workers".formatted(100 * relativeSpeed);
+        }
+        if (hasSlowLink()) {
+            return "answers %d ms later than the other workers".formatted(extraRoundTripMillis);
+        }
+        long remainingMillis = lastSlowMillis + PROBATION.computeMillis(relapseCount) - clock.getElapsedMillis();
+        return slow
+                ? "was slow, and must stay fast for another %d s"
+                        .formatted(Math.ceilDiv(Math.max(1, remainingMillis), 1000))
+                : null;
+    }
+
+    private static double updateAverage(double average, double value, CpuSample sample) {
+        return value + (average - value) * Math.exp(-sample.elapsedMicros() / 1e3 / AVERAGING_MILLIS);
+    }
+}

@@ -1,0 +1,150 @@
+package io.bullpen.simulation;
+
+import io.bullpen.environment.CpuMeter;
+import io.bullpen.environment.CpuSample;
+import io.bullpen.environment.DelegatingScheduler;
+import io.bullpen.environment.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The cores of one process. Each action of a metered thread occupies that thread before it takes effect, for a time that
+ * is 0 until {@link #setActionMicros} changes it.
+ */
+public final class SimulatedCpu implements CpuMeter {
+    private static final int REFERENCE_NANOS = 100_000;
+    private static final int BENCHMARK_MICROS = 20_000;
+
+    private final Simulator simulator;
+    private final SimulatedProcess process;
+    private final Usage benchmark = new Usage();
+    private final List<Usage> usages = new ArrayList<>(List.of(benchmark));
+    private long actionMicros;
+    private double share = 1;
+    private double coreSpeed = 1;
+    private long slowUntilMillis;
+    private long sampleMicros;
+    private long stalledMicros;
+    private long stalledUntilMicros;
+
+    private static final class Usage {
+        long busyMicros;
+        long cpuMicros;
+    }
+
+    SimulatedCpu(Simulator simulator, SimulatedProcess process) {
+        this.simulator = simulator;
+        this.process = process;
+        sampleMicros = simulator.getElapsedMicros();
+    }
+
+    /** Sets the CPU time of an action at full speed. A process with more of it than the others has skewed work. */
+    public void setActionMicros(long actionMicros) {
+        this.actionMicros = actionMicros;
+    }
+
+    /** Lets other processes take the cores, except for {@code newShare} of the time. */
+    public void shareCores(double newShare, long durationMillis) {
+        reduceSpeed(newShare, 1, durationMillis);
+    }
+
+    /** Makes all work take more CPU time, as a lower frequency does. */
+    public void slowCores(double newCoreSpeed, long durationMillis) {
+        reduceSpeed(1, newCoreSpeed, durationMillis);
+    }
+
+    /** Stops the whole process for {@code pauseMillis} of every {@code periodMillis}, as a CPU quota does. */
+    public void throttleProcess(long pauseMillis, long periodMillis, long durationMillis) {
+        for (long startMillis = 0; startMillis < durationMillis; startMillis += periodMillis) {
+            simulator.schedule(startMillis, () -> process.pause(pauseMillis));
+        }
+    }
+
+    @Override
+    public Scheduler meterThread(Scheduler thread) {
+        MeteredThread metered = new MeteredThread(thread);
+        usages.add(metered.usage);
+        return metered;
+    }
+
+    @Override
+    public CpuSample takeSample() {
+        Usage busiest = Collections.max(usages, Comparator.comparingLong(usage -> usage.cpuMicros));
+        CpuSample sample = new CpuSample(
+                simulator.getElapsedMicros() - sampleMicros,
+                stalledMicros,
+                busiest.busyMicros,
+                busiest.cpuMicros,
+                /* coreMicros= */ 0,
+                (long) (REFERENCE_NANOS / (isSlow() ? coreSpeed : 1)));
+        sampleMicros = simulator.getElapsedMicros();
+        stalledMicros = 0;
+        for (Usage usage : usages) {
+            usage.busyMicros = 0;
+            usage.cpuMicros = 0;
+        }
+        return sample;
+    }
+
+    @Override
+    public void requestBenchmark() {
+        benchmark.busyMicros += BENCHMARK_MICROS;
+        benchmark.cpuMicros += (long) (BENCHMARK_MICROS * (isSlow() ? share : 1));
+    }
+
+    /** Counts a pause of the process that begins now. */
+    void addStall(long durationMillis) {
+        long startMicros = Math.max(stalledUntilMicros, simulator.getElapsedMicros());
+        stalledUntilMicros = Math.max(startMicros, simulator.getElapsedMicros() + durationMillis * 1000);
+        stalledMicros += stalledUntilMicros - startMicros;
+    }
+
+    private void reduceSpeed(double newShare, double newCoreSpeed, long durationMillis) {
+        share = newShare;
+        coreSpeed = newCoreSpeed;
+        slowUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    private boolean isSlow() {
+        return simulator.getElapsedMillis() < slowUntilMillis;
+    }
+
+    private final class MeteredThread extends DelegatingScheduler {
+        final Usage usage = new Usage();
+        private long busyUntilMicros;
+        private int waitingCount;
+
+        MeteredThread(Scheduler thread) {
+            super(thread);
+        }
+
+        @Override
+        public void execute(Runnable action) {
+            parent.execute(() -> startAction(action));
+        }
+
+        @Override
+        public void schedule(long delayMillis, Runnable action) {
+            parent.schedule(delayMillis, () -> startAction(action));
+        }
+
+        private void startAction(Runnable action) {
+            if (actionMicros == 0 && waitingCount == 0) {
+                action.run();
+                return;
+            }
+            long cpuMicros = (long) (actionMicros / (isSlow() ? coreSpeed : 1));
+            long busyMicros = (long) (cpuMicros / (isSlow() ? share : 1));
+            busyUntilMicros = Math.max(busyUntilMicros, simulator.getElapsedMicros()) + busyMicros;
+            waitingCount++;
+            process.scheduleAt(busyUntilMicros, () -> {
+                waitingCount--;
+                usage.busyMicros += busyMicros;
+                usage.cpuMicros += cpuMicros;
+                action.run();
+            });
+        }
+    }
+}
