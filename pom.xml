@@ -355,6 +355,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <properties>
+            <!-- The temporary directory of a failed test has the logs of its nodes. -->
+            <configurationParameters>junit.jupiter.tempdir.cleanup.mode.default = ON_SUCCESS</configurationParameters>
+          </properties>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -62,11 +62,8 @@ record ProcessCluster(Path directory) {
                 errors);
     }
 
-    /** Searches below the ephemeral ports, from a start that differs between concurrent builds. */
     static int findBasePort() {
-        int start = Integer.getInteger(
-                "test.basePort", 11_200 + (int) (ProcessHandle.current().pid() % 20) * PORT_COUNT);
-        return LoopbackPorts.findFreeRange(start, PORT_COUNT);
+        return LoopbackPorts.findPrivateRange(PORT_COUNT);
     }
 
     static ServerSocket bindPort(int port) throws IOException {

@@ -41,9 +41,7 @@ public record BrokerSettings(
      */
     public static List<BrokerSettings> forLoopback(Path directory, int brokerCount) {
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        // Concurrent processes search from different ports.
-        int minPort = 13_000 + 10 * (int) (ProcessHandle.current().pid() % 100);
-        int firstPort = LoopbackPorts.findFreeRange(minPort, 2 * brokerCount);
+        int firstPort = LoopbackPorts.findPrivateRange(2 * brokerCount);
         List<String> quorum = IntStream.range(0, brokerCount)
                 .mapToObj(id -> id + "@" + host + ":" + (firstPort + brokerCount + id))
                 .toList();
