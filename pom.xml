@@ -390,6 +390,8 @@
         <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone>
       </properties>
       <build>
+        <!-- Apart from the classes under test, so that both can be used at the same time. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
