@@ -102,7 +102,7 @@ class KafkaLogServiceTest {
             var _ = producer.send(new ProducerRecord<>(restored.topic(), "a longer replacement"));
         }
         FetchedRecords fetched = fetchFrom(original, null, 0).join();
-        var position = new ReadPosition(1, fetched.lastLeaderEpoch(), fetched.findFingerprint(1));
+        var position = new ReadPosition(1, fetched.lastLeaderEpoch(), fetched.findFingerprint(1), Long.MIN_VALUE);
         PartitionFetch intact = PartitionFetch.createProbe(original, null, position);
         PartitionFetch replaced = PartitionFetch.createProbe(restored, null, position);
 

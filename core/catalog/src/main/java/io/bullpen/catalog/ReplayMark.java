@@ -1,7 +1,11 @@
 package io.bullpen.catalog;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.data.Stored;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -9,11 +13,28 @@ import java.util.Optional;
  *
  * @param dataflowId the dataflow that has read these offsets
  * @param points for each partition, a point no later than its first accepted row at or after {@code timeNanos}
+ * @param hasCounts false if the points are no checkpoint, and so lack their {@link SourcePoint#counts}
  */
 public record ReplayMark(
         @Stored("dataflowId") int dataflowId,
         @Stored("timeNanos") long timeNanos,
-        @Stored("points") List<SourcePoint> points) {
+        @Stored("points") List<SourcePoint> points,
+        @Stored(value = "hasCounts", defaultJson = "true") boolean hasCounts) {
+    public ReplayMark(int dataflowId, long timeNanos, List<SourcePoint> points) {
+        this(dataflowId, timeNanos, points, true);
+    }
+
+    /** Returns the mark of {@code points}. No earlier row exceeds a watermark by more than the lateness and the skew. */
+    public static ReplayMark ofWatermarks(int dataflowId, StreamTable table, List<SourcePoint> points) {
+        long watermarkNanos =
+                points.stream().mapToLong(SourcePoint::watermarkNanos).reduce(Long.MIN_VALUE, Math::max);
+        long skewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), 0L);
+        long timeNanos = watermarkNanos == Long.MIN_VALUE
+                ? Long.MIN_VALUE
+                : addSaturated(addSaturated(watermarkNanos, table.latenessNanos() + 1), skewNanos);
+        return new ReplayMark(dataflowId, timeNanos, points, false);
+    }
+
     public Optional<SourcePoint> findPoint(int partition) {
         return points.stream().filter(point -> point.partition() == partition).findFirst();
     }

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A new dataflow owns the offsets from its start that no other one owns.
  *   <li>An owner on which another dataflow relies, or has relied, can stall, fail or be removed independently of it. It
  *       then <em>releases</em> its unread offsets to a new {@linkplain DataflowEntry#isSideOutputPass side-output pass}.
+ *       So does one that leaves a backlog in the log while it waits for a silent input.
  *   <li>That pass <em>hands over</em> all future offsets to a dataflow with queries, and ends when it has read the others.
  *       A catch-up dataflow hands them on to a primary one before it merges.
  * </ol>
@@ -41,9 +43,9 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                             stopped.getOwnedOffsets(input.table(), partition)
                                     .retainBelow(offset)
                                     .ranges()));
-            changes.add(catalog.getStream(input.table())
-                    .withSideOutputs(committed)
-                    .withFinalMarks(listFinalMarks(stopped, input))
+            StreamEntry stream = catalog.getStream(input.table());
+            changes.add(stream.withSideOutputs(committed)
+                    .withFinalMarks(listFinalMarks(stopped, input, stream.table()))
                     .withReadPositions(input.selectValues(recovery.readPositions())));
             new SideOutputOwnership(catalog, input.table())
                     .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
@@ -57,20 +59,37 @@ public record SideOutputOwnership(Catalog catalog, String table) {
     }
 
     /**
-     * Returns the start and the last checkpoint of {@code stopped}, between which a later query must not begin with an unknown
-     * watermark. The offsets of a failed dataflow may name other records.
+     * Returns the start, the last checkpoint and the read positions of {@code stopped}, between which a later query must not begin
+     * with an unknown watermark. The offsets of a failed dataflow may name other records.
      */
-    private static List<ReplayMark> listFinalMarks(DataflowEntry stopped, DataflowInput input) {
-        Checkpoint checkpoint = stopped.proposeGeneration().recovery().checkpoint();
-        if (stopped.error() != null
-                || stopped.isSideOutputPass()
-                || checkpoint.replayPoints().equals(stopped.startPoints())) {
+    private static List<ReplayMark> listFinalMarks(DataflowEntry stopped, DataflowInput input, StreamTable table) {
+        if (stopped.error() != null) {
             return List.of();
         }
-        return List.of(
-                input.selectMark(new ReplayMark(stopped.id(), stopped.startNanos(), stopped.startPoints())),
-                input.selectMark(
-                        new ReplayMark(stopped.id(), checkpoint.position().timeNanos(), checkpoint.replayPoints())));
+        Generation.Recovery recovery = stopped.proposeGeneration().recovery();
+        List<SourcePoint> starts = input.selectPoints(stopped.startPoints());
+        List<SourcePoint> replayed = input.selectPoints(recovery.checkpoint().replayPoints());
+        List<SourcePoint> read = input.selectValues(recovery.readPositions()).entrySet().stream()
+                .filter(entry -> entry.getValue().watermarkNanos() != Long.MIN_VALUE)
+                .map(entry -> new SourcePoint(
+                        entry.getKey(),
+                        entry.getValue().offset(),
+                        entry.getValue().watermarkNanos()))
+                .toList();
+        List<SourcePoint> last = mergePoints(List.of(replayed, read), BinaryOperator.maxBy(OFFSET_ORDER));
+        List<ReplayMark> marks = new ArrayList<>();
+        marks.add(
+                stopped.isSideOutputPass()
+                        ? ReplayMark.ofWatermarks(stopped.id(), table, starts)
+                        : new ReplayMark(stopped.id(), stopped.startNanos(), starts));
+        if (!replayed.equals(starts) && !stopped.isSideOutputPass()) {
+            marks.add(new ReplayMark(
+                    stopped.id(), recovery.checkpoint().position().timeNanos(), replayed));
+        }
+        if (!replayed.containsAll(last)) {
+            marks.add(ReplayMark.ofWatermarks(stopped.id(), table, last));
+        }
+        return marks.size() > 1 ? marks : List.of();
     }
 
     /** Returns the changes after which the selected owners in the group of {@code reader} share its offsets without it. */
@@ -142,7 +161,17 @@ public record SideOutputOwnership(Catalog catalog, String table) {
      * @param readPoints where its readers are, as far as they run
      */
     public Optional<DataflowEntry> planPass(DataflowEntry owner, List<SourcePoint> readPoints, int passId) {
-        DataflowEntry shared = owner;
+        return planPass(owner, owner, readPoints, passId);
+    }
+
+    /** Is {@link #planPass} for all offsets that {@code owner} has not read, because it leaves them in the log until its watermark rises. */
+    public Optional<DataflowEntry> planPassAhead(DataflowEntry owner, List<SourcePoint> readPoints, int passId) {
+        return planPass(owner, shareOffsets(owner, owner), readPoints, passId);
+    }
+
+    private Optional<DataflowEntry> planPass(
+            DataflowEntry owner, DataflowEntry sharingOwner, List<SourcePoint> readPoints, int passId) {
+        DataflowEntry shared = sharingOwner;
         for (DataflowEntry reader : catalog.listDataflows(table)) {
             if (isInSameGroup(reader, owner)) {
                 shared = shareOffsets(shared, reader);
@@ -173,11 +202,9 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                 : Optional.of(owner.createPass(passId, table, starts, released));
     }
 
-    /** Returns the changes that start the pass of {@code owner}, whose readers must be held at {@code readPoints}. */
-    public List<CatalogChange> listRelease(DataflowEntry owner, List<SourcePoint> readPoints) {
-        return planPass(owner, readPoints, catalog.nextId())
-                .map(pass -> List.of(removeOffsets(owner, partition -> pass.getOwnedOffsets(table, partition)), pass))
-                .orElse(List.of());
+    /** Returns the changes that start {@code pass}. The readers of {@code owner} must be held where that was planned. */
+    public List<CatalogChange> listRelease(DataflowEntry owner, DataflowEntry pass) {
+        return List.of(removeOffsets(owner, partition -> pass.getOwnedOffsets(table, partition)), pass);
     }
 
     /**
@@ -201,7 +228,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
             return List.of();
         }
         DataflowEntry pass = failed.createPass(catalog.nextId(), table, starts, released);
-        return List.of(removeOffsets(failed, partition -> pass.getOwnedOffsets(table, partition)), pass);
+        return listRelease(failed, pass);
     }
 
     /**

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
  * @param marks where reading can begin with a known watermark
  * @param legacyBounds the arrival bounds of format version 2, which the constructor moves to {@code boundsByPartition}
  * @param lastReadPositions by partition, how far removed dataflows have read, which reveals a later truncation
+ * @param completeNanos a time above the rows that had expired before a dataflow began at {@code 'earliest'}. No mark is
+ *     known to precede all rows of an earlier time.
  */
 @Stored("StreamEntry")
 public record StreamEntry(
@@ -47,7 +49,10 @@ public record StreamEntry(
         List<RequiredWatermark> requiredWatermarks,
 
         @Stored(value = "lastReadPositions", defaultJson = "{}")
-        Map<Integer, ReadPosition> lastReadPositions)
+        Map<Integer, ReadPosition> lastReadPositions,
+
+        @Stored(value = "completeNanos", defaultJson = "-9223372036854775808")
+        long completeNanos)
         implements CatalogChange {
 
     public StreamEntry {
@@ -80,7 +85,8 @@ public record StreamEntry(
                 Map.of(),
                 SchemaHistory.EMPTY,
                 List.of(),
-                Map.of());
+                Map.of(),
+                Long.MIN_VALUE);
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -140,6 +146,10 @@ public record StreamEntry(
 
     public StreamEntry withTiming(StreamTiming newTiming) {
         return copyWith(copy -> copy.timing = newTiming);
+    }
+
+    public StreamEntry withCompleteNanos(long newCompleteNanos) {
+        return copyWith(copy -> copy.completeNanos = newCompleteNanos);
     }
 
     public StreamEntry withPartitionCount(int newPartitionCount) {
@@ -204,12 +214,11 @@ public record StreamEntry(
         });
     }
 
-    /** Adds the marks of a removed dataflow, unless this stream already has the most that it keeps. */
+    /** Adds the marks of a removed dataflow, unless thinning cannot make room for them. */
     StreamEntry withFinalMarks(List<ReplayMark> added) {
-        return marks.size() >= StreamHistory.MAX_MARK_COUNT
-                ? this
-                : copyWith(copy -> copy.marks =
-                        Stream.concat(marks.stream(), added.stream()).distinct().toList());
+        List<ReplayMark> all = StreamHistory.thinMarks(
+                Stream.concat(marks.stream(), added.stream()).distinct().toList(), StreamHistory.MAX_MARK_COUNT);
+        return all.size() > StreamHistory.MAX_MARK_COUNT ? this : copyWith(copy -> copy.marks = all);
     }
 
     /**
@@ -266,7 +275,8 @@ public record StreamEntry(
                 copy.boundsByPartition,
                 copy.schemaHistory,
                 copy.requiredWatermarks,
-                copy.lastReadPositions);
+                copy.lastReadPositions,
+                copy.completeNanos);
     }
 
     /** The components that can change. */
@@ -281,5 +291,6 @@ public record StreamEntry(
         SchemaHistory schemaHistory = schemaHistory();
         List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
         Map<Integer, ReadPosition> lastReadPositions = lastReadPositions();
+        long completeNanos = completeNanos();
     }
 }

@@ -65,9 +65,14 @@ final class StreamHistory {
     /** Removes the marks before {@link #findOldestNeededNanos}, and one more if there are too many. */
     static List<ReplayMark> pruneMarks(List<ReplayMark> marks, List<Long> startOffsets) {
         long oldestNanos = findOldestNeededNanos(marks, startOffsets);
+        return thinMarks(
+                marks.stream().filter(mark -> mark.timeNanos() >= oldestNanos).toList(), MAX_MARK_COUNT - 1);
+    }
+
+    /** Removes the densest marks until {@code maxCount} remain, or none can go. */
+    static List<ReplayMark> thinMarks(List<ReplayMark> marks, int maxCount) {
         List<ReplayMark> retained = new ArrayList<>(marks);
-        retained.removeIf(mark -> mark.timeNanos() < oldestNanos);
-        if (retained.size() >= MAX_MARK_COUNT) {
+        for (int count = marks.size(); count > maxCount; count--) {
             findDensestMark(retained).ifPresent(retained::remove);
         }
         return retained;

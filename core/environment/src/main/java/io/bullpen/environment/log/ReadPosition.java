@@ -8,16 +8,20 @@ import io.bullpen.data.Stored;
  *
  * @param leaderEpoch the epoch of the leader that appended the record before {@code offset}
  * @param fingerprint the {@link StoredBatch#fingerprint} of the batch with that record
+ * @param watermarkNanos the partition watermark of a source's reader at {@code offset}, or {@code Long.MIN_VALUE}
  */
 public record ReadPosition(
         @Stored("offset") long offset,
         @Stored("leaderEpoch") int leaderEpoch,
-        @Stored(value = "fingerprint", defaultJson = "0") long fingerprint) {
+        @Stored(value = "fingerprint", defaultJson = "0") long fingerprint,
+
+        @Stored(value = "watermarkNanos", defaultJson = "-9223372036854775808")
+        long watermarkNanos) {
     public static final int UNKNOWN_EPOCH = -1;
     public static final long UNKNOWN_FINGERPRINT = 0;
 
     public ReadPosition(long offset, int leaderEpoch) {
-        this(offset, leaderEpoch, UNKNOWN_FINGERPRINT);
+        this(offset, leaderEpoch, UNKNOWN_FINGERPRINT, Long.MIN_VALUE);
     }
 
     public static ReadPosition max(ReadPosition first, ReadPosition second) {

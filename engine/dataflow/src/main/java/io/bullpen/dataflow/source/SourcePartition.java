@@ -80,7 +80,7 @@ final class SourcePartition {
     }
 
     ReadPosition getReadPosition() {
-        return new ReadPosition(nextOffset, lastLeaderEpoch, lastFingerprint);
+        return new ReadPosition(nextOffset, lastLeaderEpoch, lastFingerprint, watermark.getNanos());
     }
 
     void addCounts(RecordCounts fetchedCounts) {

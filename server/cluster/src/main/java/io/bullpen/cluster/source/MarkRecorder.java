@@ -52,6 +52,7 @@ public record MarkRecorder(ClusterControl control, LogService log, Scope term) {
         StreamTable table = stream.table();
         List<ReplayMark> candidates = control.getStatus().listMarks(dataflow, table.name()).stream()
                 .filter(mark -> stream.marks().stream()
+                        .filter(ReplayMark::hasCounts)
                         .noneMatch(recorded -> computeInterval(recorded) == computeInterval(mark)))
                 .toList();
         if (candidates.isEmpty()) {

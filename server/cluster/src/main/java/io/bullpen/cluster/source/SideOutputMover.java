@@ -39,13 +39,20 @@ public final class SideOutputMover {
     private final ClusterControl control;
     private final LogService log;
     private final Scope term;
+    private final WaitingBacklogs backlogs;
     private final Map<String, CompletableFuture<?>> updatesByTable = new HashMap<>();
     private final Deque<ClusterStatus> recentStatuses = new ArrayDeque<>();
+
+    private interface PassPlanner {
+        Optional<DataflowEntry> planPass(
+                SideOutputOwnership ownership, DataflowEntry owner, List<SourcePoint> readPoints, int passId);
+    }
 
     public SideOutputMover(ClusterControl control, LogService log, Scope term) {
         this.control = control;
         this.log = log;
         this.term = term;
+        backlogs = new WaitingBacklogs(log, term, MAX_LAG_MILLIS);
     }
 
     public void start() {
@@ -54,6 +61,7 @@ public final class SideOutputMover {
             ClusterStatus earlier = recentStatuses.size() > MAX_LAG_MILLIS / POLL_MILLIS
                     ? recentStatuses.removeFirst()
                     : new ClusterStatus(List.of());
+            backlogs.listStalledStreams(control.getCatalog(), earlier, control.getStatus());
             updatesByTable.values().removeIf(CompletableFuture::isDone);
             for (String table : control.getCatalog().streams().keySet()) {
                 updatesByTable.computeIfAbsent(table, _ -> updateStream(table, earlier));
@@ -72,7 +80,10 @@ public final class SideOutputMover {
             }
             // Under a quota, the readers of a pass would only put the owner further behind.
             if (isBehind(dataflow, table, earlier) && (dataflow.isStopped() || !log.isQuotaExceeded())) {
-                return releaseOffsets(dataflow.id(), table);
+                return releaseOffsets(dataflow.id(), table, SideOutputOwnership::planPass);
+            }
+            if (ownsWaitingBacklog(dataflow, table, earlier) && !log.isQuotaExceeded()) {
+                return releaseOffsets(dataflow.id(), table, SideOutputOwnership::planPassAhead);
             }
         }
         return CompletableFuture.allOf();
@@ -125,6 +136,19 @@ public final class SideOutputMover {
                 .isPresent();
     }
 
+    private boolean ownsWaitingBacklog(DataflowEntry owner, String table, ClusterStatus earlier) {
+        Catalog catalog = control.getCatalog();
+        ClusterStatus status = control.getStatus();
+        Map<Integer, Long> ends = backlogs.findBacklogEnds(catalog, owner, table, earlier, status);
+        return !ends.isEmpty()
+                && new SideOutputOwnership(catalog, table)
+                        .planPassAhead(owner, toPoints(status.listPartitions(owner, table).stream()), catalog.nextId())
+                        .filter(pass -> ends.entrySet().stream()
+                                .anyMatch(end -> pass.getOwnedOffsets(table, end.getKey())
+                                        .startsBelow(end.getValue())))
+                        .isPresent();
+    }
+
     /** Returns the dataflows whose results can omit a record. */
     private static Stream<DataflowEntry> streamReaders(Catalog catalog, String table) {
         return catalog.listDataflows(table).stream()
@@ -136,7 +160,7 @@ public final class SideOutputMover {
                 .toList();
     }
 
-    private CompletableFuture<Catalog> releaseOffsets(int ownerId, String table) {
+    private CompletableFuture<Catalog> releaseOffsets(int ownerId, String table, PassPlanner planner) {
         List<NodeMessage.HoldReply> replies = new ArrayList<>();
         return control.updateCatalog(new ClusterControl.Hold.Readers(table, replies::add), (catalog, _) -> {
             DataflowEntry owner = catalog.dataflows().get(ownerId);
@@ -150,18 +174,23 @@ public final class SideOutputMover {
                             && catalog.isActive(ownerId, reply.task().generation()))
                     .flatMap(reply -> reply.partitions().stream())
                     .filter(read -> read.table().equals(table)));
-            return CompletableFuture.completedFuture(
-                    new SideOutputOwnership(catalog, table).listRelease(owner, readPoints));
+            var ownership = new SideOutputOwnership(catalog, table);
+            return CompletableFuture.completedFuture(planner.planPass(ownership, owner, readPoints, catalog.nextId())
+                    .map(pass -> ownership.listRelease(owner, pass))
+                    .orElse(List.of()));
         });
     }
 
-    /** A pass keeps the future offsets for as long as the stream has other dataflows, none of which can take them. */
+    /** A pass keeps the future offsets for as long as the stream has other dataflows, none of which can take them without a wait. */
     private boolean isHandoverDue(Catalog catalog, String table, ClusterStatus earlier) {
         List<DataflowEntry> dataflows = catalog.listDataflows(table);
         return dataflows.stream()
                 .filter(owner -> !owner.primary() && owner.ownsFutureOffsets(table))
                 .anyMatch(owner -> findSuccessor(catalog, table, earlier)
-                        .map(successor -> owner.isSideOutputPass() || successor.primary())
+                        .map(successor -> owner.isSideOutputPass()
+                                ? backlogs.findBacklogEnds(catalog, successor, table, earlier, control.getStatus())
+                                        .isEmpty()
+                                : successor.primary())
                         .orElseGet(() -> dataflows.stream().allMatch(DataflowEntry::isSideOutputPass)));
     }
 

@@ -71,6 +71,7 @@ final class StreamProgress {
         stream = catalog.getStream(table);
         SortedMap<Integer, SourcePoint> points = new TreeMap<>();
         catalog.listDataflows(table).stream()
+                .filter(dataflow -> !dataflow.isSideOutputPass())
                 .flatMap(dataflow -> status.listPartitions(dataflow, table).stream())
                 .forEach(report -> points.merge(
                         report.partition(),

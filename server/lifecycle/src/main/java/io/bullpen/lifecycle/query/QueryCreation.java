@@ -27,6 +27,7 @@ import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.Statement.OnExisting;
+import io.bullpen.sql.ValueText;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.List;
@@ -226,10 +227,18 @@ public final class QueryCreation {
         for (QueryVersion version : versions) {
             String name = version.draft().name();
             CatalogLookup.findQuery(catalog, name)
-                    .flatMap(entry -> FirstWindow.findDelayed(entry.query()))
-                    .ifPresent(
-                            first -> context.notices().accept("query \"%s\" %s".formatted(name, first.explainDelay())));
+                    .flatMap(entry -> explainOmittedWindows(version, entry.query()))
+                    .ifPresent(reason -> context.notices().accept("query \"%s\" %s".formatted(name, reason)));
         }
+    }
+
+    private static Optional<String> explainOmittedWindows(QueryVersion version, StandingQuery query) {
+        if (Objects.equals(version.draft().options().startNanos(), Long.MIN_VALUE)
+                && query.startNanos() != Long.MIN_VALUE) {
+            return Optional.of("omits the windows that begin before %s, because retention has removed rows of them"
+                    .formatted(ValueText.formatTimestamp(query.startNanos())));
+        }
+        return FirstWindow.findDelayed(query).map(FirstWindow::explainDelay);
     }
 
     private void reportSkippedRecords(StartPoints start) {

@@ -1,11 +1,11 @@
 package io.bullpen.lifecycle.query;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryGroup;
-import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -14,17 +14,15 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.lifecycle.source.ArchivedPrefix;
-import io.bullpen.lifecycle.source.CompactedPrefix;
-import io.bullpen.lifecycle.source.ExpiredStartCheck;
 import io.bullpen.lifecycle.source.LatestStart;
-import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.sql.ValueText;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +41,9 @@ final class QueryPlacement {
     private final List<StreamEntry> streams;
     private final List<QueryVersion> versions;
     private final int firstQueryId;
+
+    /** Where the windows of a version begin that would otherwise start at the beginning. It is above the expired rows. */
+    private long firstWindowNanos = Long.MIN_VALUE;
 
     private record ScannedStream(LatestStart start, long latestNanos) {}
 
@@ -87,7 +88,9 @@ final class QueryPlacement {
         }
         return scanStreams(tails, CompletableFuture.allOf())
                 .thenCompose(scans -> findLatestNanos(scans) <= startNanos
-                        ? startDataflowAtLatest(scans, startNanos)
+                        ? findStarts(startNanos)
+                                .thenAccept(starts -> checkExpiredRows(starts, startNanos))
+                                .thenCompose(_ -> startDataflowAtLatest(scans, startNanos))
                         : startAtTime(startNanos, pointCheck));
     }
 
@@ -107,7 +110,7 @@ final class QueryPlacement {
         return mapStreams(stream -> {
             StreamTail tail = tails.apply(stream);
             return checkSource(stream)
-                    .thenCombine(prerequisite, (checked, _) -> checked)
+                    .thenAcceptBoth(prerequisite, (_, _) -> {})
                     .thenCompose(_ -> context.log()
                             .listOffsets(stream.table().topic())
                             .thenComposeAsync(offsets -> scanStream(stream, tail, offsets), context.executor()));
@@ -124,7 +127,8 @@ final class QueryPlacement {
                 offsets,
                 context.control().raiseToWorkerClock(context.getNowNanos()));
         return start.scanLatestNanos(
-                        createArchivedPrefix(stream), context.control().getStatus())
+                        StreamStart.createArchivedPrefix(context, stream),
+                        context.control().getStatus())
                 .thenApply(latestNanos -> {
                     tail.adoptScan(start);
                     return new ScannedStream(start, latestNanos);
@@ -148,13 +152,27 @@ final class QueryPlacement {
                         input -> scans.get(input.index())
                                 .start()
                                 .findStartPoints(startNanos, context.listMarks(input.table())))
-                .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, starts));
+                .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, latest -> {
+                    if (starts.stream().anyMatch(start -> start.isOutdatedBy(latest))) {
+                        throw new CatalogChangedException();
+                    }
+                    return List.of();
+                }));
     }
 
     /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
     CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
+        // A dataflow that began at 'earliest' has not read the rows that had expired then.
+        boolean mayLackRows = streams.stream().anyMatch(stream -> stream.completeNanos() > startNanos);
+        boolean needsAllRows = startNanos != Long.MIN_VALUE || versions.stream().anyMatch(QueryVersion::beginsWindows);
+        CompletableFuture<Void> checked = mayLackRows && needsAllRows
+                ? mapStreams(this::checkSource)
+                        .thenCompose(_ -> findStarts(startNanos))
+                        .thenAccept(starts -> checkExpiredRows(starts, startNanos))
+                : CompletableFuture.allOf();
         return continueUnlessRecorded(
-                tryJoinAny(startNanos, _ -> true), () -> startFromMarks(startNanos, startNanos, pointCheck));
+                checked.thenCompose(_ -> tryJoinAny(startNanos, _ -> true)),
+                () -> startFromMarks(startNanos, startNanos, pointCheck));
     }
 
     /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */
@@ -163,7 +181,7 @@ final class QueryPlacement {
                 .allMatch(point -> point.offset()
                         <= SourcePoint.selectPoint(points, point.partition()).offset());
         return continueUnlessRecorded(
-                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, startNanos, points, List.of()));
+                tryJoinAny(startNanos, readsAll), () -> startDataflow(startNanos, startNanos, points, _ -> List.of()));
     }
 
     /**
@@ -187,46 +205,8 @@ final class QueryPlacement {
         return attempt;
     }
 
-    /**
-     * Checks the topic of {@code stream}. Without a dataflow, no reader has noticed a truncation, so this removes the marks and
-     * other history of the lost records, and makes the statement start again. It fails if a truncation of this stream affects a dataflow that does not run.
-     */
-    private CompletableFuture<StreamEntry> checkSource(StreamEntry stream) {
-        CompletableFuture<StreamEntry> checked =
-                context.checkSourceTopic(stream).thenApply(_ -> stream);
-        String table = stream.table().name();
-        SourceLoss loss = new SourceLoss(context.log(), context.executor(), stream);
-        List<DataflowEntry> stopped =
-                loss.listStoppedDataflows(context.catalog(), context.control().getStatus());
-        if (!stopped.isEmpty()) {
-            return checked.thenCompose(
-                            _ -> context.log().listOffsets(stream.table().topic()))
-                    .thenCompose(offsets -> loss.findTruncatedDataflow(stopped, offsets))
-                    .thenApply(truncated -> {
-                        if (truncated.isEmpty()) {
-                            return stream;
-                        }
-                        Dataflows.checkHealthy(truncated.get());
-                        throw new QueryException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                ("truncation has removed records that the queries of table \"%s\" have read; once SHOW QUERIES lists"
-                                                + " them as failed, run ALTER TABLE \"%1$s\" RESUME AFTER GAP")
-                                        .formatted(table));
-                    });
-        }
-        Predicate<Catalog> isUnread = catalog -> stream.equals(catalog.streams().get(table))
-                && catalog.listDataflows(table).isEmpty();
-        if (stream.lastReadPositions().isEmpty() || context.control().isDryRun() || !isUnread.test(context.catalog())) {
-            return checked;
-        }
-        return checked.thenCompose(_ -> context.log().listOffsets(stream.table().topic()))
-                .thenCompose(loss::omitTruncatedHistory)
-                .thenCompose(surviving -> surviving.equals(stream)
-                        ? checked
-                        : context.control()
-                                .recordChanges(latest -> isUnread.test(latest) ? List.of(surviving) : List.of())
-                                .thenCompose(_ ->
-                                        CompletableFuture.<StreamEntry>failedFuture(new CatalogChangedException())));
+    private CompletableFuture<Void> checkSource(StreamEntry stream) {
+        return new TruncationCheck(context, stream).checkStoppedReaders();
     }
 
     private Optional<DataflowEntry> findPrimary() {
@@ -240,7 +220,7 @@ final class QueryPlacement {
     private CompletableFuture<Catalog> joinAtNextCut(DataflowEntry dataflow, long latestNanos) {
         return context.recordAtCut(dataflow.id(), (_, earliestCutNanos) -> {
             long startNanos = Math.max(latestNanos, Math.max(earliestCutNanos, dataflow.startNanos()));
-            return QueryVersion.listChanges(versions, context, dataflow, CutTimes.roundUpToSecond(startNanos));
+            return listChanges(dataflow, CutTimes.roundUpToSecond(startNanos));
         });
     }
 
@@ -253,82 +233,90 @@ final class QueryPlacement {
     private CompletableFuture<Catalog> tryJoinAt(DataflowEntry dataflow, long startNanos) {
         return context.recordAtCut(
                 dataflow.id(),
-                (_, earliestCutNanos) -> earliestCutNanos <= startNanos
-                        ? QueryVersion.listChanges(versions, context, dataflow, startNanos)
-                        : List.of());
+                (_, earliestCutNanos) ->
+                        earliestCutNanos <= startNanos ? listChanges(dataflow, startNanos) : List.of());
     }
 
     /** Starts a dataflow at {@code startNanos}, from points that {@code pointCheck} accepts. */
     private CompletableFuture<Catalog> startFromMarks(
             long startNanos, long queryStartNanos, Consumer<StartPoints> pointCheck) {
-        return Dataflows.collectPoints(plan, input -> {
-                    StreamEntry stream = streams.get(input.index());
-                    return context.log().listOffsets(stream.table().topic()).thenCompose(offsets -> {
-                        List<ReplayMark> marks = context.listMarks(input.table());
-                        StartPoints start =
-                                StartPoints.selectPoints(marks, stream.listReplayableOffsets(offsets), startNanos);
-                        if (!start.equals(StartPoints.selectPoints(marks, offsets, startNanos))) {
-                            reportRemovedBounds(input.table(), startNanos);
-                        }
-                        ArchivedPrefix prefix = createArchivedPrefix(stream);
-                        return prefix.raiseWatermarks(
-                                        start, offsets, context.control().getStatus())
-                                .thenCompose(raised -> new ExpiredStartCheck(
-                                                context.log(),
-                                                context.executor(),
-                                                stream,
-                                                context.control().getRecentOffsets())
-                                        .checkStart(startNanos, raised.points(), marks, offsets)
-                                        .thenApply(_ -> raised))
-                                .thenCompose(raised -> {
-                                    pointCheck.accept(raised);
-                                    return new CompactedPrefix(
-                                                    context.log(),
-                                                    context.executor(),
-                                                    context.catalog(),
-                                                    stream,
-                                                    prefix.nowNanos())
-                                            .skipPrefix(raised.points(), offsets, startNanos);
-                                });
-                    });
-                })
-                .thenCompose(points -> startDataflow(startNanos, queryStartNanos, points, List.of()));
+        return mapStreams(stream -> new TruncationCheck(context, stream).checkRunningReaders())
+                .thenCompose(_ -> findStarts(startNanos))
+                .thenCompose(starts -> {
+                    starts.forEach(start -> start.reportRemovedBounds(context, startNanos));
+                    checkExpiredRows(starts, startNanos);
+                    starts.forEach(start -> pointCheck.accept(start.points()));
+                    return Dataflows.collectPoints(
+                                    plan, input -> starts.get(input.index()).skipCompactedPrefix(context, startNanos))
+                            .thenCompose(points -> startDataflow(
+                                    startNanos,
+                                    queryStartNanos,
+                                    points,
+                                    latest -> listIncompleteStreams(latest, starts, startNanos)));
+                });
     }
 
-    private ArchivedPrefix createArchivedPrefix(StreamEntry stream) {
-        return new ArchivedPrefix(
-                context.log(),
-                context.executor(),
-                context.namespace(),
-                context.catalog(),
-                stream,
-                context.control().raiseToWorkerClock(context.getNowNanos()));
+    private CompletableFuture<List<StreamStart>> findStarts(long startNanos) {
+        return mapStreams(stream -> StreamStart.findStart(context, stream, startNanos));
     }
 
-    /** Fails unless {@code startNanos} is {@code 'earliest'}, which asks for whatever can be read. */
-    private void reportRemovedBounds(String table, long startNanos) {
-        String message =
-                "the oldest records of table \"%s\" cannot be read again, because a producer's fast clock has used up their arrival bounds"
-                        .formatted(table);
-        if (startNanos != Long.MIN_VALUE) {
+    /** Refuses a start time that the expired rows may reach. From {@code 'earliest'}, it moves the start of windows above them. */
+    private void checkExpiredRows(List<StreamStart> starts, long startNanos) {
+        if (startNanos == Long.MIN_VALUE) {
+            firstWindowNanos = CutTimes.roundUpToSecond(starts.stream()
+                    .mapToLong(start -> start.expired().estimatedNanos())
+                    .max()
+                    .orElseThrow());
+            return;
+        }
+        StreamStart last = Collections.max(
+                starts, Comparator.comparingLong(start -> start.expired().provenNanos()));
+        if (last.expired().provenNanos() > startNanos) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    message + "; set 'start' to a later time, or to 'earliest'");
+                    "retention may have removed rows of table \"%s\" from %s on; set 'start' to '%s' or later, or to 'earliest' for all retained rows"
+                            .formatted(
+                                    last.stream().table().name(),
+                                    ValueText.formatTimestamp(startNanos),
+                                    ValueText.formatTimestamp(CutTimes.roundUpToSecond(
+                                            last.expired().provenNanos()))));
         }
-        context.notices().accept(message);
     }
 
+    /** Returns the streams whose marks a dataflow from {@code starts} would make wrong for earlier times, with those times. */
+    private static List<CatalogChange> listIncompleteStreams(
+            Catalog latest, List<StreamStart> starts, long startNanos) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (StreamStart start : starts) {
+            StreamEntry stream = latest.getStream(start.stream().table().name());
+            if (start.expired().provenNanos() > Math.max(startNanos, stream.completeNanos())) {
+                changes.add(stream.withCompleteNanos(start.expired().provenNanos()));
+            }
+        }
+        return changes;
+    }
+
+    private List<CatalogChange> listChanges(DataflowEntry dataflow, long startNanos) {
+        return QueryVersion.listChanges(
+                versions,
+                context,
+                dataflow,
+                version -> startNanos == Long.MIN_VALUE && version.beginsWindows() ? firstWindowNanos : startNanos);
+    }
+
+    /** {@code preparation} returns the further changes of the transaction. */
     private CompletableFuture<Catalog> startDataflow(
-            long startNanos, long queryStartNanos, List<SourcePoint> points, List<LatestStart> starts) {
+            long startNanos,
+            long queryStartNanos,
+            List<SourcePoint> points,
+            Function<Catalog, List<CatalogChange>> preparation) {
         // The coordinator may have removed a dataflow since the statement began.
         return context.recordAtCut(new ClusterControl.Hold.Nothing(), (latest, _) -> {
-            if (starts.stream().anyMatch(start -> start.isOutdatedBy(latest))) {
-                throw new CatalogChangedException();
-            }
+            List<CatalogChange> changes = new ArrayList<>(preparation.apply(latest));
             DataflowEntry dataflow =
                     Dataflows.createDataflow(latest, firstQueryId + versions.size(), group, startNanos, points);
-            return CompletableFuture.completedFuture(
-                    QueryVersion.listChanges(versions, context, dataflow, queryStartNanos));
+            changes.addAll(listChanges(dataflow, queryStartNanos));
+            return CompletableFuture.completedFuture(changes);
         });
     }
 }

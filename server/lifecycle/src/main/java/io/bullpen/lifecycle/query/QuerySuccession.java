@@ -158,7 +158,8 @@ final class QuerySuccession {
             CutTimes.Replacement times = CutTimes.planReplacement(writer, draft.plan(), cutNanos);
             QueryVersion version = createVersion(
                     draft, times.switchNanos(), List.of(CutTimes.endForSwitch(writer, times.switchNanos(), cutNanos)));
-            return QueryVersion.listChanges(List.of(adjustment.apply(version)), context, dataflow, times.startNanos());
+            return QueryVersion.listChanges(
+                    List.of(adjustment.apply(version)), context, dataflow, _ -> times.startNanos());
         });
     }
 

@@ -16,11 +16,14 @@ import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.sql.QueryOptions;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +119,12 @@ record QueryVersion(
                 firstVersionId);
     }
 
+    /** Returns true if this is the first version of a query with windows. */
+    boolean beginsWindows() {
+        return firstVersionId == null
+                && !draft.plan().getTimeRequirements().windows().isEmpty();
+    }
+
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
     static SortedMap<String, String> inheritOptions(QueryEntry old, QueryOptions overrides) {
         SortedMap<String, String> options = new TreeMap<>(overrides.written());
@@ -127,14 +136,20 @@ record QueryVersion(
 
     /** Returns the changes that start {@code versions}, with consecutive IDs, in {@code dataflow}, which may be new. */
     static List<CatalogChange> listChanges(
-            List<QueryVersion> versions, ChangeContext context, DataflowEntry dataflow, long startNanos) {
+            List<QueryVersion> versions,
+            ChangeContext context,
+            DataflowEntry dataflow,
+            ToLongFunction<QueryVersion> startTimes) {
         List<CatalogChange> changes = new ArrayList<>();
         versions.forEach(version -> changes.addAll(version.predecessorChanges()));
         if (!context.catalog().dataflows().containsKey(dataflow.id())) {
             changes.add(dataflow);
         }
-        List<SourcePoint> startPoints = listStartPoints(context, dataflow, startNanos);
+        Map<Long, List<SourcePoint>> pointsByStart = new HashMap<>();
         for (int index = 0; index < versions.size(); index++) {
+            long startNanos = startTimes.applyAsLong(versions.get(index));
+            List<SourcePoint> startPoints =
+                    pointsByStart.computeIfAbsent(startNanos, _ -> listStartPoints(context, dataflow, startNanos));
             changes.add(
                     versions.get(index).toEntry(context.catalog().nextId() + index, dataflow, startNanos, startPoints));
         }

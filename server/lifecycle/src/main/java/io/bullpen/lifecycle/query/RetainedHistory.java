@@ -65,6 +65,7 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
      */
     private List<ReplayMark> listMarks(DataflowInput input, long startNanos) {
         long originNanos = origin.query().startNanos();
+        long completeNanos = context.catalog().getStream(input.table()).completeNanos();
         List<ReplayMark> marks = new ArrayList<>();
         marks.add(new ReplayMark(
                 origin.dataflowId(),
@@ -74,7 +75,9 @@ record RetainedHistory(ChangeContext context, QueryEntry origin, String remedy) 
             if (mark.timeNanos() > originNanos) {
                 marks.add(new ReplayMark(
                         mark.dataflowId(),
-                        mark.timeNanos(),
+                        mark.dataflowId() == origin.dataflowId()
+                                ? mark.timeNanos()
+                                : Math.max(mark.timeNanos(), completeNanos),
                         mark.points().stream()
                                 .filter(point -> point.watermarkNanos() <= startNanos)
                                 .toList()));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -92,7 +91,6 @@ class ExpiryDuringCreationTest extends ClusterFixture {
 
     /** The record that makes the other one late is above the last checkpoint. */
     @Test
-    @ExpectedFailure(bug = "N223", message = "results of the new query")
     void excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop() {
         startCluster("off");
         runFeed(5000);

@@ -122,13 +122,15 @@ class QueryStartTest extends CatchUpFixture {
             runFeed(3000);
         }
         String statement = """
-                CREATE QUERY counts WITH ('start' = '2027-01-08 00:00:%d') AS SELECT COUNT(*) AS n
+                CREATE QUERY counts WITH ('start' = '2027-01-08 00:%s') AS SELECT COUNT(*) AS n
                 FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY window_start, window_end""";
 
-        assertThatThrownBy(() -> execute(statement.formatted(10)))
-                .hasMessageContainingAll("retention", "2027-01-08 00:00:13");
-        execute(statement.formatted(13));
-        runFeed(5000);
+        // An expired row can be 'max-future-skew' ahead of the first retained record, which was appended before second
+        // 13.
+        assertThatThrownBy(() -> execute(statement.formatted("00:10")))
+                .hasMessageContainingAll("retention", "2027-01-08 00:01:13");
+        execute(statement.formatted("01:13"));
+        runFeed(MAX_FUTURE_SKEW_MILLIS + 5000);
 
         assertThat(readResults("counts")).containsOnly("{\"n\":20}");
     }

@@ -93,7 +93,7 @@ public final class Auditor {
                 lastMarks.add(input.selectMark(checkpoint));
             }
         }
-        marks.addAll(stream.marks());
+        stream.marks().stream().filter(ReplayMark::hasCounts).forEach(marks::add);
         marks.addAll(lastMarks);
         return marks.stream()
                 .collect(Collectors.groupingBy(ReplayMark::dataflowId, TreeMap::new, Collectors.toList()))
