@@ -1,34 +1,22 @@
 package io.bullpen.exchange;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The order of an exchange that merges nothing. */
 final class ArrivalOrder implements RowOrder {
     private final ReceivedRows received;
-    private final Lane splitLane;
     private int[] rows = {};
-    private int count;
 
-    /** Creates an order that takes the rows of split keys from {@code splitLane}. */
-    ArrivalOrder(ReceivedRows received, Lane splitLane) {
+    ArrivalOrder(ReceivedRows received) {
         this.received = received;
-        this.splitLane = splitLane;
     }
 
     @Override
-    public OrderedRows orderRows() {
-        rows = IntArrays.grow(rows, received.getRowCount(), 0);
-        count = 0;
-        received.forEachRange(splitLane, this::appendRange);
-        int splitCount = count;
-        received.forEachRange(Lane.UNSPLIT, this::appendRange);
-        return new OrderedRows(rows, splitCount, count, 1, 1);
-    }
-
-    private void appendRange(int startRow, int endRow) {
-        for (int row = startRow; row < endRow; row++) {
-            rows[count + row - startRow] = row;
+    public List<Section> orderRows(Lane lane) {
+        if (rows.length < received.getRowCount()) {
+            rows = IntStream.range(0, received.getRowCount() + rows.length / 2).toArray();
         }
-        count += endRow - startRow;
+        return List.of(new Section(rows, received.getStart(lane), received.getEnd(lane), 1));
     }
 }

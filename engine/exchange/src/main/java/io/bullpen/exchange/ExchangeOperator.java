@@ -8,9 +8,7 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
@@ -23,8 +21,8 @@ public final class ExchangeOperator implements Operator {
 
     private final boolean sliced;
     private final boolean splitsJoin;
+    private final boolean assignsSequences;
     private final ExchangeReceiver receiver;
-    private final Map<ColumnReference, ColumnReader> readersByColumn = new HashMap<>();
 
     /** Adds an exchange to {@code channel}, which has its input and its routing. */
     public ExchangeOperator(PhysicalOperator.Exchange plan, RowChannel channel, BatchConsumer downstream) {
@@ -32,6 +30,7 @@ public final class ExchangeOperator implements Operator {
         sendsRows = !channel.hasExchanges();
         sliced = plan.slicing() != null;
         splitsJoin = plan.splitsJoin();
+        assignsSequences = plan.order() != null && !plan.order().tieBreakers().isEmpty();
         receiver = channel.addExchange(plan, downstream);
     }
 
@@ -50,12 +49,12 @@ public final class ExchangeOperator implements Operator {
 
     /** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
     public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
-        return channel.getSender().getSliceRouter().createKeyFilter(operatorKeys);
+        return channel.getSliceRouter().createKeyFilter(operatorKeys);
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        return readersByColumn.computeIfAbsent(column, _ -> receiver.createReader(channel.bindColumn(column)));
+        return assignsSequences && column.equals(PhysicalOperator.SEQUENCE) ? receiver.createSequenceReader() : channel.bindColumn(column);
     }
 
     @Override
@@ -66,14 +65,14 @@ public final class ExchangeOperator implements Operator {
     @Override
     public void beginStep(Step step) {
         if (sliced) {
-            channel.getSender().getSliceRouter().beginStep(step);
+            channel.getSliceRouter().beginStep(step);
         }
     }
 
     @Override
     public void acceptBatch(int rowCount) {
         if (sendsRows) {
-            channel.getSender().addBatch(rowCount);
+            channel.sendBatch(rowCount);
         }
     }
 

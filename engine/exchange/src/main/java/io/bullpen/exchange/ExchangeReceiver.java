@@ -1,104 +1,80 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Emits the rows of a step in batches. A batch has either only rows of split keys or none. */
+/** Emits the rows of a step in tiles. A tile has either only rows of split keys or none. */
 final class ExchangeReceiver {
-    /** An operator passes over the state of a batch's keys many times, so that state should fit the L2 cache and the TLB. */
-    private static final int MAX_MEAN_BATCH_KEYS = 2048;
+    /** All operators read the columns of a tile and what is derived from them, so those should fit the L2 cache. */
+    private static final int MAX_TILE_ROWS = Vector.BATCH_CAPACITY;
+
+    /** An operator passes over the state of a tile's keys many times, so that state should fit the L2 cache and the TLB. */
+    private static final int MAX_MEAN_TILE_KEYS = 2048;
 
     private final ReceivedRows received;
     private final RowOrder order;
+    private final Lane splitLane;
     private final BatchConsumer downstream;
-    private final List<int[]> batchRows = new ArrayList<>();
-    private final List<ReceivedColumn> columns = new ArrayList<>();
-    private int[] scratch = {};
-    private int batchIndex;
-    private int splitBatchCount;
+    private Lane currentLane = Lane.UNSPLIT;
 
-    /**
-     * A column that is copied into batch order when it is first read. One batch has rows in nearly every cache line of
-     * the step, so all batches are copied together.
-     */
-    private final class ReceivedColumn implements ColumnReader {
-        private final ColumnDecoder decoder;
-        private final List<Vector> batches = new ArrayList<>();
-        private long gatheredStepNumber;
+    /** The number of rows from the start of the current tile to the end of the step. */
+    private int remainingRowCount;
 
-        ReceivedColumn(ColumnDecoder decoder) {
-            this.decoder = decoder;
-        }
+    private int tileRowCount;
 
-        @Override
-        public Vector read() {
-            if (order instanceof ArrivalOrder && batchRows.getFirst().length == received.getRowCount()) {
-                return decoder.decodeRows();
-            }
-            if (gatheredStepNumber != received.getStepNumber()) {
-                gatheredStepNumber = received.getStepNumber();
-                while (batches.size() < batchRows.size()) {
-                    batches.add(new Vector(decoder.getRows().getType()));
-                }
-                // An unused vector would keep the strings of an earlier step.
-                if (decoder.getRows().getType().kind() == TypeKind.VARCHAR) {
-                    batches.forEach(
-                            batch -> batch.setDictionary(decoder.getRows().getDictionary()));
-                }
-                scratch = IntArrays.grow(scratch, received.getRowCount(), 0);
-                decoder.gatherBatches(batchRows, scratch, batches);
-            }
-            return batches.get(batchIndex);
-        }
-    }
-
-    ExchangeReceiver(ReceivedRows received, RowOrder order, BatchConsumer downstream) {
+    /** Creates a receiver that takes the rows of split keys from {@code splitLane}. */
+    ExchangeReceiver(ReceivedRows received, RowOrder order, Lane splitLane, BatchConsumer downstream) {
         this.received = received;
         this.order = order;
+        this.splitLane = splitLane;
         this.downstream = downstream;
     }
 
     boolean hasBatchSplitKeys() {
-        return batchIndex < splitBatchCount;
+        return currentLane != Lane.UNSPLIT;
     }
 
-    ColumnReader createReader(ColumnDecoder decoder) {
-        columns.add(new ReceivedColumn(decoder));
-        return columns.getLast();
+    /** Returns a reader of negative numbers that increase in the order in which the rows of a step are emitted. */
+    ColumnReader createSequenceReader() {
+        Vector sequences = new Vector(PhysicalOperator.SEQUENCE.type());
+        return () -> {
+            sequences.reset(tileRowCount);
+            for (int row = 0; row < tileRowCount; row++) {
+                sequences.getWords()[row] = (long) row - remainingRowCount;
+            }
+            return sequences;
+        };
     }
 
-    long getRetainedBytes() {
-        return columns.stream()
-                        .flatMap(column -> column.batches.stream())
-                        .mapToLong(Vector::getArrayBytes)
-                        .sum()
-                + (long) scratch.length * Integer.BYTES;
-    }
-
-    void emitBatches() {
-        RowOrder.OrderedRows ordered = order.orderRows();
-        batchRows.clear();
-        addBatches(ordered.rows(), 0, ordered.splitCount(), ordered.splitKeyCount());
-        splitBatchCount = batchRows.size();
-        addBatches(ordered.rows(), ordered.splitCount(), ordered.count(), ordered.unsplitKeyCount());
-        for (int index = 0; index < batchRows.size(); index++) {
-            batchIndex = index;
-            downstream.acceptBatch(batchRows.get(index).length);
+    void emitTiles() {
+        order.beginStep();
+        List<Lane> lanes = List.of(splitLane, Lane.UNSPLIT);
+        remainingRowCount = lanes.stream().mapToInt(this::countRows).sum();
+        for (Lane lane : lanes) {
+            if (countRows(lane) > 0) {
+                currentLane = lane;
+                order.orderRows(lane).forEach(this::emitSection);
+            }
         }
     }
 
-    /** Divides {@code [start, end)} of {@code rows}, which has {@code keyCount} keys, into batches. */
-    private void addBatches(int[] rows, int start, int end, int keyCount) {
-        int minBatchCount = Math.max(1, Math.ceilDiv(keyCount, MAX_MEAN_BATCH_KEYS));
-        int batchRowCount = Math.min(Math.ceilDiv(end - start, minBatchCount), downstream.getMaxRowCount());
-        for (int first = start; first < end; first += batchRowCount) {
-            batchRows.add(Arrays.copyOfRange(rows, first, Math.min(first + batchRowCount, end)));
+    private int countRows(Lane lane) {
+        return received.getEnd(lane) - received.getStart(lane);
+    }
+
+    private void emitSection(RowOrder.Section section) {
+        int rowCount = section.end() - section.start();
+        int tileCount = Math.max(
+                Math.ceilDiv(section.keyCount(), MAX_MEAN_TILE_KEYS),
+                Math.ceilDiv(rowCount, Math.min(MAX_TILE_ROWS, downstream.getMaxRowCount())));
+        for (int start = section.start(); start < section.end(); start += tileRowCount) {
+            tileRowCount = Math.min(Math.ceilDiv(rowCount, tileCount), section.end() - start);
+            received.selectTile(section.rows(), start, start + tileRowCount);
+            downstream.acceptBatch(tileRowCount);
+            remainingRowCount -= tileRowCount;
         }
     }
 }

@@ -1,14 +1,10 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.KeyGroups;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.Slicing;
-import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.InputBinder;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.StageLink;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,183 +13,124 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the rows of a step among tasks.
+ * Packs the rows of an {@link ExchangeInput}, and gives each task a {@link RowBlock} of them for each channel.
  *
- * <pre>
- * frame: | row count of each {@link Lane}: varint | columns |
- * </pre>
- *
- * <p>With few tasks it encodes each batch while that is in the cache. With many, it first collects enough rows to
- * amortize a frame per task.
+ * <p>With few tasks it packs each batch while that is in the cache. With many, it first collects enough rows to amortize a block
+ * per task.
  */
 final class ExchangeSender {
-    private static final int TARGET_FRAME_ROWS = 256;
+    private static final int TARGET_BLOCK_ROWS = 256;
 
-    private final InputBinder input;
-    private final Routing routing;
-    private final Router router;
-    private final BoundColumns routingKeys;
-    private final List<ColumnEncoder> encoders = new ArrayList<>();
-    private final StageLink.Outbox outbox;
+    private final StageLink.Outbox stringOutbox;
     private final int taskCount;
-    private @Nullable SliceRouter sliceRouter;
-    private @Nullable LastSliceRows lastSliceRows;
-    private boolean sendsAllRowsToOwners;
+    private final List<Column> columns = new ArrayList<>();
+    private final List<Route> routes = new ArrayList<>();
+    private final WordArrays wordArrays = new WordArrays();
+    private final RowPacker packer = new RowPacker(wordArrays);
     private int bufferedRowCount;
-    /** An entry is a buffered row and its destination, which is the index of a task's lane. */
-    private int[] entryRows = {};
 
-    private int[] entryDestinations = {};
-    private int entryCount;
-    private int[] sortedRows = {};
-    private int[] destinationEnds = {};
-
-    ExchangeSender(Routing routing, InputBinder input, StageLink.Outbox outbox, int taskCount) {
-        this.routing = routing;
-        this.input = input;
-        this.outbox = outbox;
-        this.taskCount = taskCount;
-        router = new Router(routing);
-        routingKeys = new BoundColumns(routing.keys(), input);
-    }
-
-    /** Makes it send what an exchange with {@code slicing} needs. All slicings that are not null must be equal. */
-    void addSlicing(@Nullable Slicing slicing) {
-        if (slicing == null) {
-            sendsAllRowsToOwners = true;
-        } else if (sliceRouter == null) {
-            sliceRouter = new SliceRouter(slicing, input, taskCount);
-            lastSliceRows = slicing.joinSide() == Slicing.JoinSide.RIGHT
-                    ? new LastSliceRows(Objects.requireNonNull(slicing.column()), input)
-                    : null;
+    private record Column(
+            ColumnReader reader, Vector buffer, @Nullable StringEncoder strings) {
+        /** Returns false if the current batch has another dictionary than the buffered rows. */
+        boolean canAppendBatch() {
+            return strings == null || reader.read().getDictionary().equals(buffer.getDictionary());
         }
     }
 
-    SliceRouter getSliceRouter() {
-        return Objects.requireNonNull(sliceRouter);
+    private record Route(RowRouter router, ChannelColumns columns, StageLink.Outbox outbox) {}
+
+    ExchangeSender(StageLink.Outbox stringOutbox, int taskCount) {
+        this.stringOutbox = stringOutbox;
+        this.taskCount = taskCount;
     }
 
-    void addColumn(Expression column) {
-        encoders.add(new ColumnEncoder(
-                column.type(), input.bind(column), taskCount, routing.keys().equals(List.of(column))));
+    boolean hasChannels() {
+        return !routes.isEmpty();
+    }
+
+    void addChannel(RowRouter router, ChannelColumns channelColumns, StageLink.Outbox outbox) {
+        routes.add(new Route(router, channelColumns, outbox));
+    }
+
+    void addColumn(SqlType type, ColumnReader reader) {
+        StringEncoder strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(columns.size(), taskCount) : null;
+        columns.add(new Column(reader, new Vector(type), strings));
+    }
+
+    long getRetainedBytes() {
+        return wordArrays.getRetainedBytes();
     }
 
     void addBatch(int rowCount) {
-        for (ColumnEncoder encoder : encoders) {
-            if (bufferedRowCount > 0 && !encoder.canAppendBatch()) {
-                sendBufferedRows();
-            }
+        if (bufferedRowCount > 0 && !columns.stream().allMatch(Column::canAppendBatch)) {
+            sendBufferedRows();
         }
-        addEntries(rowCount);
-        boolean full = bufferedRowCount + rowCount >= TARGET_FRAME_ROWS * taskCount;
-        for (ColumnEncoder encoder : encoders) {
-            if (full && bufferedRowCount == 0) {
-                encoder.borrowBatch();
-            } else {
-                encoder.bufferBatch(bufferedRowCount, rowCount);
+        routes.forEach(route -> route.router.addBatch(bufferedRowCount, rowCount));
+        int targetRowCount = TARGET_BLOCK_ROWS * taskCount;
+        if (bufferedRowCount == 0 && rowCount >= targetRowCount) {
+            sendRows(columns.stream().map(column -> column.reader.read()).toArray(Vector[]::new), rowCount);
+            return;
+        }
+        for (Column column : columns) {
+            if (bufferedRowCount == 0) {
+                column.buffer.reset(0);
             }
+            column.buffer.appendRange(bufferedRowCount, column.reader.read(), 0, rowCount);
         }
         bufferedRowCount += rowCount;
-        if (full) {
+        if (bufferedRowCount >= targetRowCount) {
             sendBufferedRows();
         }
     }
 
     void sendBufferedRows() {
-        if (bufferedRowCount == 0) {
-            return;
+        if (bufferedRowCount > 0) {
+            int rowCount = bufferedRowCount;
+            bufferedRowCount = 0;
+            sendRows(columns.stream().map(Column::buffer).toArray(Vector[]::new), rowCount);
         }
-        sortEntries();
-        for (ColumnEncoder encoder : encoders) {
-            encoder.packRows(bufferedRowCount, sortedRows, entryCount);
+    }
+
+    private void sendRows(Vector[] vectors, int rowCount) {
+        RowLayout layout = new RowLayout(vectors.length);
+        for (int index = 0; index < vectors.length; index++) {
+            StringEncoder strings = columns.get(index).strings;
+            vectors[index] = strings == null ? vectors[index] : strings.prepareRows(vectors[index], rowCount);
+            layout.addColumn(index, ColumnBounds.measureRows(vectors[index], rowCount));
         }
+        var rows = new PackedRows(layout, new long[Math.multiplyExact(rowCount, layout.getWordCount())]);
+        packer.packRows(vectors, IntStream.range(0, vectors.length).toArray(), rowCount, rows, 0);
+        routes.forEach(route -> sendBlocks(route, rows));
+        for (Column column : columns) {
+            if (column.strings != null) {
+                column.strings.sendNewStrings(stringOutbox);
+            }
+        }
+    }
+
+    private void sendBlocks(Route route, PackedRows rows) {
+        int[] sortedRows = route.router.takeSortedRows();
+        WordSource words = rows.selectRows(sortedRows);
+        RowLayout layout = rows.layout().selectColumns(route.columns.getIndexes());
+        int[] starts = route.router.getLaneStarts();
         for (int task = 0; task < taskCount; task++) {
-            int receiver = task;
-            if (getFirstEntry(task * Lane.COUNT) < getFirstEntry((task + 1) * Lane.COUNT)) {
-                outbox.sendFrame(task, frame -> writeFrame(receiver, frame));
+            int start = starts[task * Lane.COUNT];
+            int end = starts[(task + 1) * Lane.COUNT];
+            if (start == end) {
+                continue;
+            }
+            long[] stringStates = new long[route.columns.getIndexLimit()];
+            for (int index : route.columns.getStringIndexes()) {
+                StringEncoder strings = Objects.requireNonNull(columns.get(index).strings);
+                strings.requireStrings(task, sortedRows, start, end);
+                stringStates[index] = strings.getState(task);
+            }
+            int[] laneStarts = Arrays.copyOfRange(starts, task * Lane.COUNT, (task + 1) * Lane.COUNT + 1);
+            RowBlock block = new RowBlock(layout, words, laneStarts, stringStates);
+            if (!route.outbox.tryShareRows(task, block)) {
+                long[] scratch = wordArrays.getArray(0, end - start);
+                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, scratch));
             }
         }
-        bufferedRowCount = 0;
-        entryCount = 0;
-    }
-
-    private void addEntries(int rowCount) {
-        int firstEntry = entryCount;
-        int maxCount = firstEntry + (sliceRouter != null && sendsAllRowsToOwners ? 2 : 1) * rowCount;
-        entryRows = IntArrays.grow(entryRows, maxCount, firstEntry);
-        entryDestinations = IntArrays.grow(entryDestinations, maxCount, firstEntry);
-        int[] keyGroups = router.computeKeyGroups(routingKeys.readVectors(), rowCount);
-        for (int row = 0; row < rowCount; row++) {
-            entryRows[firstEntry + row] = bufferedRowCount + row;
-            entryDestinations[firstEntry + row] = Lane.UNSPLIT.toIndex(KeyGroups.getOwner(keyGroups[row], taskCount));
-        }
-        entryCount += rowCount;
-        if (sliceRouter != null) {
-            redirectSlicedRows(sliceRouter, firstEntry, rowCount);
-            copyLastRows(sliceRouter, firstEntry, keyGroups);
-        }
-    }
-
-    private void redirectSlicedRows(SliceRouter slices, int firstEntry, int rowCount) {
-        slices.assignSlices(rowCount, (row, task) -> {
-            if (sendsAllRowsToOwners) {
-                entryRows[entryCount] = bufferedRowCount + row;
-                entryDestinations[entryCount++] = entryDestinations[firstEntry + row] + Lane.OWNER_COPY.toIndex(0);
-            }
-            entryDestinations[firstEntry + row] = Lane.SLICE.toIndex(task);
-            if (lastSliceRows != null) {
-                lastSliceRows.addRow(row, slices.getKeyIndex(row), task);
-            }
-        });
-    }
-
-    /** Implements {@link Slicing.JoinSide#RIGHT}. */
-    private void copyLastRows(SliceRouter slices, int firstEntry, int[] keyGroups) {
-        if (lastSliceRows != null) {
-            lastSliceRows.takeRows(row -> IntStream.concat(
-                            IntStream.rangeClosed(slices.findTask(row, 0), slices.findTask(row, 1)),
-                            IntStream.of(KeyGroups.getOwner(keyGroups[row], taskCount)))
-                    .distinct()
-                    .map(Lane.SLICE::toIndex)
-                    .filter(destination -> destination != entryDestinations[firstEntry + row])
-                    .forEach(destination -> addEntry(row, destination)));
-        }
-    }
-
-    private void addEntry(int row, int destination) {
-        entryRows = IntArrays.grow(entryRows, entryCount + 1);
-        entryDestinations = IntArrays.grow(entryDestinations, entryCount + 1);
-        entryRows[entryCount] = bufferedRowCount + row;
-        entryDestinations[entryCount++] = destination;
-    }
-
-    /** Fills {@code sortedRows} and {@code destinationEnds} by a stable counting sort. */
-    private void sortEntries() {
-        sortedRows = IntArrays.grow(sortedRows, entryCount, 0);
-        destinationEnds = IntArrays.ensureCapacity(destinationEnds, taskCount * Lane.COUNT);
-        int[] offsets = destinationEnds;
-        Arrays.fill(offsets, 0);
-        for (int entry = 0; entry < entryCount; entry++) {
-            offsets[entryDestinations[entry]]++;
-        }
-        TimeSorter.replaceCountsByOffsets(offsets, offsets.length);
-        for (int entry = 0; entry < entryCount; entry++) {
-            sortedRows[offsets[entryDestinations[entry]]++] = entryRows[entry];
-        }
-    }
-
-    private void writeFrame(int task, ByteWriter frame) {
-        int firstDestination = task * Lane.COUNT;
-        for (int destination = firstDestination; destination < firstDestination + Lane.COUNT; destination++) {
-            frame.writeVarint((long) destinationEnds[destination] - getFirstEntry(destination));
-        }
-        for (ColumnEncoder encoder : encoders) {
-            encoder.writeRows(
-                    task, getFirstEntry(firstDestination), getFirstEntry(firstDestination + Lane.COUNT), frame);
-        }
-    }
-
-    private int getFirstEntry(int destination) {
-        return destination == 0 ? 0 : destinationEnds[destination - 1];
     }
 }

@@ -7,25 +7,27 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 
-/** Computes a {@code MergeOrder}: it groups the words of a {@link TimeSorter} by key, and compares the rows that remain tied. */
+/** Computes a {@code MergeOrder}: it groups the rows of a {@link TimeSorter} by key, with one counting sort on dense key IDs. */
 final class KeySorter implements RowOrder {
     /** Key IDs outlive a step to save interning. Beyond a limit they start anew. */
-    static final int MAX_RETAINED_KEYS = 1 << 19;
+    private static final int MAX_RETAINED_KEYS = 1 << 19;
 
     private static final int MAX_RETAINED_KEY_BYTES = 64 << 20;
-    /** Keys with this many rows in a step precede the others, so that their batches have long runs. */
+
+    /** Keys with this many rows in a step precede the others, so that their tiles have long runs. */
     private static final int MIN_FREQUENT_KEY_ROWS = 32;
 
     private final ReceivedRows received;
-    private final Lane splitLane;
-    private final List<ColumnDecoder> keyDecoders;
     private final Vector[] keys;
     private final TimeSorter timeSorter;
     private final KeyTable keyTable;
-    /** The key ID of each row, and later the buffer of a merge sort. */
+
+    /** The key ID of each row. */
     private int[] keyIds = {};
+
     /** By key ID, the number of rows and then the index of the next one. It is all zeros between steps. */
     private int[] offsets = {};
+
     /** A bit per key ID, which is set only within {@link #sortStepKeys}. */
     private long[] keyBits = {};
 
@@ -33,37 +35,43 @@ final class KeySorter implements RowOrder {
     private int stepKeyCount;
     private int[] order = {};
 
-    /** Creates a sorter that takes the rows of split keys from {@code splitLane}. */
-    KeySorter(ReceivedRows received, Lane splitLane, List<ColumnDecoder> keyDecoders, TimeSorter timeSorter) {
+    /** {@code keys} hold all received rows of each step. */
+    KeySorter(ReceivedRows received, Vector[] keys, TimeSorter timeSorter) {
         this.received = received;
-        this.splitLane = splitLane;
-        this.keyDecoders = keyDecoders;
+        this.keys = keys;
         this.timeSorter = timeSorter;
-        keys = keyDecoders.stream().map(ColumnDecoder::getRows).toArray(Vector[]::new);
         keyTable = new KeyTable(Arrays.stream(keys).map(Vector::getType).toList());
     }
 
     @Override
-    public OrderedRows orderRows() {
-        internKeys(received.getRowCount());
-        stepKeyCount = 0;
-        int splitCount = assignOffsets(splitLane, 0);
-        int splitKeyCount = stepKeyCount;
-        int count = assignOffsets(Lane.UNSPLIT, splitCount);
-        // The rows that only other exchanges emit get an unused ID, and follow all others.
-        int omittedId = keyTable.size();
-        offsets[omittedId] = count;
-        received.forEachRange(
-                splitLane == Lane.SLICE ? Lane.OWNER_COPY : Lane.SLICE,
-                (startRow, endRow) -> Arrays.fill(keyIds, startRow, endRow, omittedId));
-        long[] grouped = groupEntries(timeSorter.sortEntries(), received.getRowCount());
-        offsets[omittedId] = 0;
+    public void beginStep() {
+        if (keyTable.size() > MAX_RETAINED_KEYS
+                || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES
+                || keyTable.hasFullDictionary()) {
+            keyTable.clear();
+        }
+        int rowCount = received.getRowCount();
+        keyIds = IntArrays.grow(keyIds, rowCount, 0);
+        keyTable.internKeys(keys, rowCount, keyIds);
+        order = IntArrays.grow(order, rowCount, 0);
+        stepKeyIds = IntArrays.grow(stepKeyIds, Math.min(rowCount, keyTable.size()) + 1, 0);
+        offsets = IntArrays.grow(offsets, keyTable.size(), 0);
+        keyBits = LongArrays.grow(keyBits, Math.ceilDiv(keyTable.size(), Long.SIZE), 0);
+    }
+
+    @Override
+    public List<Section> orderRows(Lane lane) {
+        int start = received.getStart(lane);
+        int end = received.getEnd(lane);
+        countRows(start, end);
+        sortStepKeys();
+        List<Section> sections = assignOffsets(start, end);
+        groupRows(timeSorter.sortRows(lane), start, end);
         for (int i = 0; i < stepKeyCount; i++) {
             offsets[stepKeyIds[i]] = 0;
         }
-        resolveTies(grouped, count, timeSorter.getRowBits());
-        timeSorter.assignSequences(order, count);
-        return new OrderedRows(order, splitCount, count, splitKeyCount, stepKeyCount - splitKeyCount);
+        timeSorter.resolveTies(order, start, end, keyIds);
+        return sections;
     }
 
     /** Returns the memory that grows with the rows of a step. */
@@ -81,47 +89,8 @@ final class KeySorter implements RowOrder {
         offsets = IntArrays.EMPTY_ARRAY;
     }
 
-    private void internKeys(int rowCount) {
-        keyDecoders.forEach(ColumnDecoder::decodeRows);
-        if (keyTable.size() > MAX_RETAINED_KEYS
-                || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES
-                || keyTable.hasFullDictionary()) {
-            keyTable.clear();
-        }
-        keyIds = IntArrays.grow(keyIds, rowCount, 0);
-        keyTable.internKeys(keys, rowCount, keyIds);
-        order = IntArrays.grow(order, rowCount, 0);
-        stepKeyIds = IntArrays.grow(stepKeyIds, Math.min(rowCount, keyTable.size()) + 1, 0);
-        offsets = IntArrays.grow(offsets, keyTable.size() + 1, 0);
-        keyBits = LongArrays.grow(keyBits, Math.ceilDiv(keyTable.size(), Long.SIZE), 0);
-    }
-
-    /** Reserves the indexes from {@code start} on for the rows of {@code lane}, and returns their end. No key is in two lanes. */
-    private int assignOffsets(Lane lane, int start) {
-        int firstKey = stepKeyCount;
-        received.forEachRange(lane, this::countRows);
-        sortStepKeys(firstKey);
-        int frequentOffset = start;
-        int rareOffset = start;
-        for (int i = firstKey; i < stepKeyCount; i++) {
-            int count = offsets[stepKeyIds[i]];
-            rareOffset += count >= MIN_FREQUENT_KEY_ROWS ? count : 0;
-        }
-        for (int i = firstKey; i < stepKeyCount; i++) {
-            int count = offsets[stepKeyIds[i]];
-            if (count >= MIN_FREQUENT_KEY_ROWS) {
-                offsets[stepKeyIds[i]] = frequentOffset;
-                frequentOffset += count;
-            } else {
-                offsets[stepKeyIds[i]] = rareOffset;
-                rareOffset += count;
-            }
-        }
-        return rareOffset;
-    }
-
     private void countRows(int startRow, int endRow) {
-        int keyCount = stepKeyCount;
+        int keyCount = 0;
         for (int row = startRow; row < endRow; row++) {
             int keyId = keyIds[row];
             stepKeyIds[keyCount] = keyId;
@@ -131,11 +100,11 @@ final class KeySorter implements RowOrder {
     }
 
     /** Operators also number keys by first appearance, so ascending IDs let them visit their state in address order. */
-    private void sortStepKeys(int firstKey) {
-        for (int i = firstKey; i < stepKeyCount; i++) {
+    private void sortStepKeys() {
+        for (int i = 0; i < stepKeyCount; i++) {
             keyBits[stepKeyIds[i] / Long.SIZE] |= 1L << stepKeyIds[i];
         }
-        for (int word = 0, i = firstKey; i < stepKeyCount; word++) {
+        for (int word = 0, i = 0; i < stepKeyCount; word++) {
             for (long bits = keyBits[word]; bits != 0; bits &= bits - 1) {
                 stepKeyIds[i++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
             }
@@ -143,51 +112,36 @@ final class KeySorter implements RowOrder {
         }
     }
 
-    private long[] groupEntries(long[] entries, int rowCount) {
-        long[] grouped = timeSorter.getSpareEntries();
-        int rowMask = (1 << timeSorter.getRowBits()) - 1;
-        int keyShift = timeSorter.getKeyShift();
-        for (int i = 0; i < rowCount; i++) {
-            int keyId = keyIds[(int) entries[i] & rowMask];
-            grouped[offsets[keyId]++] = entries[i] | ((long) keyId << keyShift);
+    /** Divides {@code [start, end)} among the keys, and returns the sections of the frequent and the rare ones. */
+    private List<Section> assignOffsets(int start, int end) {
+        int rareStart = start;
+        int frequentKeyCount = 0;
+        for (int i = 0; i < stepKeyCount; i++) {
+            int count = offsets[stepKeyIds[i]];
+            rareStart += count >= MIN_FREQUENT_KEY_ROWS ? count : 0;
+            frequentKeyCount += count >= MIN_FREQUENT_KEY_ROWS ? 1 : 0;
         }
-        return grouped;
-    }
-
-    private void resolveTies(long[] grouped, int count, int rowBits) {
-        int rowMask = (1 << rowBits) - 1;
-        for (int i = 0; i < count; i++) {
-            order[i] = (int) grouped[i] & rowMask;
-        }
-        int comparedCount = 0;
-        for (int end = findInversion(grouped, 1, count, rowBits);
-                end < count;
-                end = findInversion(grouped, end, count, rowBits)) {
-            int start = end;
-            while (start > 0 && isTiedWithPrevious(grouped, start, rowBits)) {
-                start--;
-            }
-            while (end < count && isTiedWithPrevious(grouped, end, rowBits)) {
-                end++;
-            }
-            System.arraycopy(order, start, keyIds, start, end - start);
-            IntArrays.mergeSort(order, start, end, timeSorter, keyIds);
-            comparedCount += end - start;
-        }
-        timeSorter.onRowsCompared(comparedCount);
-    }
-
-    /** Returns the first index from {@code start} whose row must precede its predecessor, or else {@code count}. */
-    private int findInversion(long[] grouped, int start, int count, int rowBits) {
-        for (int i = start; i < count; i++) {
-            if (isTiedWithPrevious(grouped, i, rowBits) && timeSorter.compare(order[i - 1], order[i]) > 0) {
-                return i;
+        int frequentOffset = start;
+        int rareOffset = rareStart;
+        for (int i = 0; i < stepKeyCount; i++) {
+            int count = offsets[stepKeyIds[i]];
+            if (count >= MIN_FREQUENT_KEY_ROWS) {
+                offsets[stepKeyIds[i]] = frequentOffset;
+                frequentOffset += count;
+            } else {
+                offsets[stepKeyIds[i]] = rareOffset;
+                rareOffset += count;
             }
         }
-        return count;
+        return List.of(
+                new Section(order, start, rareStart, frequentKeyCount),
+                new Section(order, rareStart, end, stepKeyCount - frequentKeyCount));
     }
 
-    private static boolean isTiedWithPrevious(long[] grouped, int index, int rowBits) {
-        return (grouped[index] ^ grouped[index - 1]) >>> rowBits == 0;
+    private void groupRows(int[] timeOrder, int start, int end) {
+        for (int i = start; i < end; i++) {
+            int row = timeOrder[i];
+            order[offsets[keyIds[row]]++] = row;
+        }
     }
 }

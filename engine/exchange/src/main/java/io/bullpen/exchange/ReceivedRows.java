@@ -1,88 +1,187 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.ByteReader;
-import io.bullpen.plan.expression.Expression;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
+import io.bullpen.data.Vector;
 import io.bullpen.runtime.StageChannel;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The rows that a task has received through one channel for the current step, in arrival order. */
+/**
+ * The rows that a task has received through one channel for the current step, packed in one layout and with one dictionary per
+ * column. They are ordered by {@link Lane}, and then by arrival. The channels of an input use it one after another.
+ */
 final class ReceivedRows {
-    private final Map<Expression, ColumnDecoder> decodersByColumn = new LinkedHashMap<>();
-    private final List<Runnable> consumers = new ArrayList<>();
-    /** The first row of each {@link Lane} of each frame, followed by the row count. */
-    private final IntArrayList laneStarts = new IntArrayList();
+    /** The blocks are converted in chunks of about this many values, which stay in the L2 cache. */
+    private static final int CHUNK_VALUES = 1 << 14;
 
-    private int rowCount;
-    private long stepNumber;
+    private static final int MIN_CHUNK_ROWS = 64;
 
-    @FunctionalInterface
-    interface RangeConsumer {
-        void acceptRange(int startRow, int endRow);
+    private final List<Column> columns = new ArrayList<>();
+    private final WordArrays wordArrays = new WordArrays();
+    private final RowPacker packer = new RowPacker(wordArrays);
+    private final RowUnpacker unpacker = new RowUnpacker(wordArrays);
+    private final int[] laneStarts = new int[Lane.COUNT + 1];
+    private final BitSet unpackedColumns = new BitSet();
+    private final Vector storage = new Vector(SqlType.BIGINT);
+    private PackedRows rows = new PackedRows(new RowLayout(0), storage.getWords());
+    private int tileRowCount;
+
+    /**
+     * @param tile the rows of the current chunk or tile
+     * @param allRows the rows of the step, if the channel sorts by this column
+     */
+    private record Column(
+            Vector tile, Vector allRows, @Nullable StringDecoder strings) {}
+
+    private record SentBlock(int sender, RowBlock block) {}
+
+    void addColumn(SqlType type) {
+        StringDecoder strings = type.kind() == TypeKind.VARCHAR ? new StringDecoder() : null;
+        columns.add(new Column(new Vector(type), new Vector(type), strings));
     }
 
-    /** Adds a consumer, which runs for each step that has rows. */
-    void addConsumer(Runnable consumer) {
-        consumers.add(consumer);
+    List<StringDecoder> listStringDecoders() {
+        return columns.stream().map(Column::strings).filter(Objects::nonNull).toList();
     }
 
-    /** Returns the decoder of {@code column}. If that is new, {@code sender} adds the column to its frames. */
-    ColumnDecoder bindColumn(Expression column, ExchangeSender sender) {
-        return decodersByColumn.computeIfAbsent(column, _ -> {
-            sender.addColumn(column);
-            return new ColumnDecoder(column.type());
-        });
+    StringDecoder getStringDecoder(int columnIndex) {
+        return Objects.requireNonNull(columns.get(columnIndex).strings);
+    }
+
+    /** Returns the vector that holds all rows of a step, if {@code columnIndex} is among the sort columns of its channel. */
+    Vector getAllRows(int columnIndex) {
+        return columns.get(columnIndex).allRows;
     }
 
     int getRowCount() {
-        return rowCount;
+        return laneStarts[Lane.COUNT];
     }
 
-    /** Returns a positive number that is different for each step. */
-    long getStepNumber() {
-        return stepNumber;
+    int getStart(Lane lane) {
+        return laneStarts[lane.ordinal()];
+    }
+
+    int getEnd(Lane lane) {
+        return laneStarts[lane.ordinal() + 1];
     }
 
     long getRetainedBytes() {
-        return decodersByColumn.values().stream()
-                .mapToLong(decoder -> (long) decoder.getRows().getWords().length * Long.BYTES
-                        + decoder.getRows().getDictionary().getRetainedBytes())
-                .sum();
+        long byteCount = storage.getArrayBytes() + wordArrays.getRetainedBytes();
+        for (Column column : columns) {
+            byteCount += column.tile.getArrayBytes() + column.allRows.getArrayBytes();
+            byteCount +=
+                    column.strings == null ? 0 : column.strings.getDictionary().getRetainedBytes();
+        }
+        return byteCount;
     }
 
-    void forEachRange(Lane lane, RangeConsumer consumer) {
-        for (int index = lane.toIndex(0); index + 1 < laneStarts.size(); index += Lane.COUNT) {
-            if (laneStarts.getInt(index) < laneStarts.getInt(index + 1)) {
-                consumer.acceptRange(laneStarts.getInt(index), laneStarts.getInt(index + 1));
+    /** Replaces the rows by those of {@code frames}. {@code sortColumns} are those that {@link #getAllRows} must hold. */
+    void loadFrames(List<StageChannel.Frame> frames, ChannelColumns channelColumns, ChannelColumns sortColumns) {
+        List<SentBlock> blocks = frames.stream()
+                .map(frame -> new SentBlock(
+                        frame.sender(),
+                        frame.sharedRows() instanceof RowBlock shared
+                                ? shared
+                                : RowBlock.readFrame(frame.bytes(), channelColumns)))
+                .toList();
+        Arrays.fill(laneStarts, 0);
+        for (SentBlock sent : blocks) {
+            for (int lane = 1; lane <= Lane.COUNT; lane++) {
+                laneStarts[lane] += sent.block.laneStarts()[lane] - sent.block.laneStarts()[0];
             }
         }
-    }
-
-    void receiveFrames(List<StageChannel.Frame> frames) {
-        stepNumber++;
-        rowCount = 0;
-        laneStarts.clear();
-        decodersByColumn.values().forEach(ColumnDecoder::startStep);
-        frames.forEach(this::readFrame);
-        laneStarts.add(rowCount);
-        if (rowCount > 0) {
-            consumers.forEach(Runnable::run);
+        RowLayout layout = uniteLayouts(blocks, channelColumns);
+        storage.reset(Math.multiplyExact(getRowCount(), layout.getWordCount()));
+        rows = new PackedRows(layout, storage.getWords());
+        for (int index : sortColumns.getIndexes()) {
+            getAllRows(index).reset(getRowCount());
         }
-        decodersByColumn.values().forEach(ColumnDecoder::finishStep);
+        // A vector that the step does not read would keep an earlier dictionary.
+        for (int index : channelColumns.getStringIndexes()) {
+            columns.get(index).tile.setDictionary(getStringDecoder(index).getDictionary());
+        }
+        convertBlocks(blocks, channelColumns, sortColumns);
     }
 
-    private void readFrame(StageChannel.Frame frame) {
-        ByteReader source = new ByteReader(frame.bytes());
-        int firstRow = rowCount;
+    /** Makes the rows that {@code [start, end)} of {@code order} lists the current tile. */
+    void selectTile(int[] order, int start, int end) {
+        tileRowCount = end - start;
+        unpacker.selectRows(rows.selectRows(order), start, 0, tileRowCount);
+        unpackedColumns.clear();
+    }
+
+    Vector readTileColumn(int columnIndex) {
+        Vector tile = columns.get(columnIndex).tile;
+        if (!unpackedColumns.get(columnIndex)) {
+            unpackedColumns.set(columnIndex);
+            tile.reset(tileRowCount);
+            unpacker.unpackColumn(rows.layout().getColumn(columnIndex), tile);
+        }
+        return tile;
+    }
+
+    private RowLayout uniteLayouts(List<SentBlock> blocks, ChannelColumns channelColumns) {
+        RowLayout layout = new RowLayout(channelColumns.getIndexLimit());
+        for (int index : channelColumns.getIndexes()) {
+            ColumnBounds bounds = new ColumnBounds();
+            blocks.forEach(sent -> bounds.includeColumn(sent.block.layout().getColumn(index)));
+            StringDecoder strings = columns.get(index).strings;
+            if (strings != null) {
+                bounds.minWord = 0;
+                bounds.maxWord = Math.max(0, strings.getDictionary().size() - 1);
+            }
+            layout.addColumn(index, bounds);
+        }
+        return layout;
+    }
+
+    private void convertBlocks(List<SentBlock> blocks, ChannelColumns channelColumns, ChannelColumns sortColumns) {
+        Vector[] chunk = columns.stream().map(Column::tile).toArray(Vector[]::new);
+        int maxChunkRows = Math.max(MIN_CHUNK_ROWS, CHUNK_VALUES / (channelColumns.getIndexes().length + 1));
+        int chunkStart = 0;
+        int filledCount = 0;
         for (int lane = 0; lane < Lane.COUNT; lane++) {
-            laneStarts.add(rowCount);
-            rowCount += source.readVarintAsInt();
+            for (SentBlock sent : blocks) {
+                int end = sent.block.laneStarts()[lane + 1];
+                for (int start = sent.block.laneStarts()[lane]; start < end; ) {
+                    int chunkRows = Math.min(maxChunkRows, getRowCount() - chunkStart);
+                    if (filledCount == 0) {
+                        Arrays.stream(channelColumns.getIndexes()).forEach(index -> chunk[index].reset(chunkRows));
+                    }
+                    int count = Math.min(end - start, chunkRows - filledCount);
+                    unpackBlock(sent, start, filledCount, filledCount + count, channelColumns);
+                    start += count;
+                    filledCount += count;
+                    if (filledCount == chunkRows) {
+                        packer.packRows(chunk, channelColumns.getIndexes(), chunkRows, rows, chunkStart);
+                        for (int index : sortColumns.getIndexes()) {
+                            getAllRows(index).appendRange(chunkStart, chunk[index], 0, chunkRows);
+                        }
+                        chunkStart += chunkRows;
+                        filledCount = 0;
+                    }
+                }
+            }
         }
-        for (ColumnDecoder decoder : decodersByColumn.values()) {
-            decoder.readBlock(frame.sender(), source, firstRow, rowCount - firstRow);
+        unpacker.selectRows(null, 0, 0, 0);
+    }
+
+    /** Writes the rows of a block from {@code firstRow} on to {@code [start, end)} of the chunk. */
+    private void unpackBlock(SentBlock sent, int firstRow, int start, int end, ChannelColumns channelColumns) {
+        unpacker.selectRows(sent.block.words(), firstRow, start, end);
+        for (int index : channelColumns.getIndexes()) {
+            Column column = columns.get(index);
+            unpacker.unpackColumn(sent.block.layout().getColumn(index), column.tile);
+            if (column.strings != null) {
+                column.strings
+                        .findCodes(sent.sender, sent.block.stringStates()[index])
+                        .translateCodes(column.tile.getWords(), start, end);
+            }
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.bullpen.exchange;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
-import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
@@ -17,31 +18,41 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the rows of all exchanges that have the same input and routing, so that each row is sent and sorted by time once. */
 public final class RowChannel implements StageChannel {
-    private final ExchangeSender sender;
-    private final ReceivedRows received = new ReceivedRows();
+    private final ExchangeInput input;
+
+    /** True for the first channel of its input, which drives and reports what all of them share. */
+    private final boolean firstOfInput;
+
+    private final RowRouter router;
+    private final ReceivedRows received;
+    private final ChannelColumns columns = new ChannelColumns();
+    private final ChannelColumns sortColumns = new ChannelColumns();
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new HashMap<>();
     private final List<KeySorter> keySorters = new ArrayList<>();
     private final List<ExchangeReceiver> receivers = new ArrayList<>();
 
     /** Creates a channel that keeps each row in its task if {@code routing} is null. */
-    public RowChannel(@Nullable Routing routing, InputBinder input, StageLink link, int taskIndex, int taskCount) {
-        sender = new ExchangeSender(
+    public RowChannel(@Nullable Routing routing, ExchangeInput input, StageLink link, int taskIndex) {
+        this.input = input;
+        int taskCount = input.getTaskCount();
+        firstOfInput = !input.getSender().hasChannels();
+        router = new RowRouter(
                 routing == null || taskCount == 1
                         ? new Routing.ToSingle(KeyGroups.getFirst(taskIndex, taskCount))
                         : routing,
-                input,
-                link.addChannel(this),
+                input.getBinder(),
                 taskCount);
-    }
-
-    @Override
-    public void flush() {
-        sender.sendBufferedRows();
+        received = input.getReceivedRows();
+        input.getSender().addChannel(router, columns, link.addChannel(this));
     }
 
     @Override
     public void receiveFrames(List<StageChannel.Frame> frames) {
-        received.receiveFrames(frames);
+        received.loadFrames(frames, columns, sortColumns);
+        if (received.getRowCount() > 0) {
+            sortersByTieBreakers.values().forEach(TimeSorter::beginStep);
+            receivers.forEach(ExchangeReceiver::emitTiles);
+        }
     }
 
     boolean hasExchanges() {
@@ -49,29 +60,32 @@ public final class RowChannel implements StageChannel {
     }
 
     ExchangeReceiver addExchange(PhysicalOperator.Exchange plan, BatchConsumer downstream) {
-        sender.addSlicing(plan.slicing());
+        router.addSlicing(plan.slicing());
+        RowOrder order = plan.order() == null ? new ArrivalOrder(received) : createSorter(plan.order());
         Lane splitLane = plan.slicing() == null ? Lane.OWNER_COPY : Lane.SLICE;
-        RowOrder order =
-                plan.order() == null ? new ArrivalOrder(received, splitLane) : createSorter(plan.order(), splitLane);
-        ExchangeReceiver receiver = new ExchangeReceiver(received, order, downstream);
-        received.addConsumer(receiver::emitBatches);
-        receivers.add(receiver);
-        return receiver;
+        receivers.add(new ExchangeReceiver(received, order, splitLane, downstream));
+        return receivers.getLast();
     }
 
-    ExchangeSender getSender() {
-        return sender;
+    /** Takes the current batch of the input. Only one exchange of the channel calls it. */
+    void sendBatch(int rowCount) {
+        if (firstOfInput) {
+            input.getSender().addBatch(rowCount);
+        }
     }
 
-    ColumnDecoder bindColumn(Expression column) {
-        return received.bindColumn(column, sender);
+    SliceRouter getSliceRouter() {
+        return router.getSliceRouter();
+    }
+
+    /** Returns a reader of {@code column} in the current tile. */
+    ColumnReader bindColumn(Expression column) {
+        int index = addColumn(column);
+        return () -> received.readTileColumn(index);
     }
 
     long getRetainedBytes() {
-        return received.getRetainedBytes()
-                + receivers.stream()
-                        .mapToLong(ExchangeReceiver::getRetainedBytes)
-                        .sum()
+        return (firstOfInput ? input.getRetainedBytes() : 0)
                 + sortersByTieBreakers.values().stream()
                         .mapToLong(TimeSorter::getBufferBytes)
                         .sum()
@@ -87,13 +101,25 @@ public final class RowChannel implements StageChannel {
         keySorters.forEach(KeySorter::clearCache);
     }
 
-    private RowOrder createSorter(PhysicalOperator.MergeOrder plan, Lane splitLane) {
+    private int addColumn(Expression column) {
+        int index = input.bindColumn(column);
+        columns.addColumn(index, column.type());
+        return index;
+    }
+
+    private Vector bindSortColumn(Expression column) {
+        int index = addColumn(column);
+        sortColumns.addColumn(index, column.type());
+        return received.getAllRows(index);
+    }
+
+    private RowOrder createSorter(PhysicalOperator.MergeOrder plan) {
         keySorters.add(new KeySorter(
                 received,
-                splitLane,
-                plan.keys().stream().map(this::bindColumn).toList(),
+                plan.keys().stream().map(this::bindSortColumn).toArray(Vector[]::new),
                 sortersByTieBreakers.computeIfAbsent(
-                        plan.tieBreakers(), keys -> new TimeSorter(received, keys, this::bindColumn))));
+                        plan.tieBreakers(),
+                        keys -> new TimeSorter(received, input.getWordSorter(), keys, this::bindSortColumn))));
         return keySorters.getLast();
     }
 }

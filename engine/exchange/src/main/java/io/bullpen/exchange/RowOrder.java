@@ -1,15 +1,20 @@
 package io.bullpen.exchange;
 
+import java.util.List;
+
 /** Selects and orders the {@link ReceivedRows} that one exchange emits. */
 interface RowOrder {
-    /** Returns the order of the current step, whose array the next call reuses. */
-    OrderedRows orderRows();
+    /** Follows the loading of a step's rows. */
+    default void beginStep() {}
+
+    /** Orders the rows of {@code lane}. The result is valid until the next call. */
+    List<Section> orderRows(Lane lane);
 
     /**
-     * The first {@code count} of {@code rows}, of which the first {@code splitCount} have split keys.
+     * The range {@code [start, end)} of {@code rows}, which no tile shares with other rows.
      *
-     * @param splitKeyCount the distinct keys of the split rows, or 1 if they were not counted
-     * @param unsplitKeyCount likewise for the other rows
+     * @param keyCount the number of distinct keys, or 1 if they were not counted
      */
-    record OrderedRows(int[] rows, int splitCount, int count, int splitKeyCount, int unsplitKeyCount) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    record Section(int[] rows, int start, int end, int keyCount) {}
 }

@@ -5,62 +5,87 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.StringDictionary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.jspecify.annotations.Nullable;
 
-/** Translates the channel codes of every {@link StringEncoder} of a column into one dictionary. */
+/** Collects the strings that the {@link StringEncoder}s of all tasks send for a column in one dictionary. */
 final class StringDecoder {
     private static final int MIN_COMPACTION_BYTES = 1 << 18;
 
-    private final Int2ObjectMap<Channel> channelsBySender = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Epoch> latestEpochsBySender = new Int2ObjectOpenHashMap<>();
     private StringDictionary dictionary = new StringDictionary();
 
-    /** The total over all channels. The dictionary also holds strings that channels knew before they restarted. */
+    /** The total over the latest epochs. The dictionary also holds the strings of earlier ones. */
     private long knownBytes;
 
-    private static final class Channel {
-        /** The dictionary code of each channel code. It is never empty, because marked rows have the channel code 0. */
-        int[] codes = {0};
+    private boolean hasEarlierEpochs;
 
-        int codeCount;
+    private static final class Epoch {
+        final int number;
+        final CodeMap codes = new CodeMap();
         long knownBytes;
+
+        /** The sender's preceding epoch, while the rows of the current step can refer to it. */
+        @Nullable
+        Epoch previous;
+
+        Epoch(int number, @Nullable Epoch previous) {
+            this.number = number;
+            this.previous = previous;
+        }
     }
 
-    /** Returns the dictionary for a step. It is a new one if most of the previous one can no longer be referenced. */
-    StringDictionary startStep() {
+    StringDictionary getDictionary() {
+        return dictionary;
+    }
+
+    /** Precedes the frames of a step. It replaces the dictionary if most of its strings can no longer be referenced. */
+    void beginStep() {
+        if (!hasEarlierEpochs) {
+            return;
+        }
+        hasEarlierEpochs = false;
+        latestEpochsBySender.values().forEach(epoch -> epoch.previous = null);
         long storedBytes =
                 dictionary.getOffset(dictionary.size()) + (long) dictionary.size() * StringEncoder.ENTRY_OVERHEAD_BYTES;
         if (storedBytes > 2 * knownBytes + MIN_COMPACTION_BYTES) {
             StringDictionary compacted = new StringDictionary();
-            for (Channel channel : channelsBySender.values()) {
-                for (int i = 0; i < channel.codeCount; i++) {
-                    channel.codes[i] = compacted.intern(dictionary, channel.codes[i]);
-                }
+            for (Epoch epoch : latestEpochsBySender.values()) {
+                epoch.codes.replaceReceiverCodes(code -> compacted.intern(dictionary, code));
             }
             dictionary = compacted;
         }
-        return dictionary;
     }
 
-    /** Reads the new strings of a message, and returns the dictionary code of each channel code. */
-    int[] readStrings(int task, ByteReader source) {
-        Channel channel = channelsBySender.computeIfAbsent(task, _ -> new Channel());
-        int knownCount = source.readVarintAsInt();
-        knownBytes -= channel.knownBytes;
-        if (knownCount == 0) {
-            channel = new Channel();
-            channelsBySender.put(task, channel);
-        } else if (knownCount != channel.codeCount) {
+    /** Reads a frame of {@code sender}, after its column index. */
+    void readStrings(int sender, ByteReader frame) {
+        int number = frame.readVarintAsInt();
+        Epoch epoch = latestEpochsBySender.get(sender);
+        if (epoch == null || epoch.number != number) {
+            hasEarlierEpochs |= epoch != null;
+            knownBytes -= epoch == null ? 0 : epoch.knownBytes;
+            epoch = new Epoch(number, epoch);
+            latestEpochsBySender.put(sender, epoch);
+        }
+        while (frame.getRemaining() > 0) {
+            int code = frame.readVarintAsInt();
+            ByteSlice text = frame.readSlice();
+            epoch.codes.putCode(code, dictionary.intern(text.array(), text.offset(), text.length()));
+            epoch.knownBytes += text.length() + StringEncoder.ENTRY_OVERHEAD_BYTES;
+            knownBytes += text.length() + StringEncoder.ENTRY_OVERHEAD_BYTES;
+        }
+    }
+
+    /** Returns the codes of the rows that {@code sender} sent with the {@link StringEncoder#getState} {@code state}. */
+    CodeMap findCodes(int sender, long state) {
+        Epoch epoch = latestEpochsBySender.get(sender);
+        while (epoch != null && epoch.number != (int) (state >> Integer.SIZE)) {
+            epoch = epoch.previous;
+        }
+        CodeMap codes = epoch == null ? new CodeMap() : epoch.codes;
+        if (codes.size() < (int) state) {
             throw new IllegalStateException(
-                    "task " + task + " has sent " + knownCount + " strings, but " + channel.codeCount + " arrived");
+                    "task " + sender + " has sent " + (int) state + " strings, but " + codes.size() + " arrived");
         }
-        channel.codeCount += source.readVarintAsInt();
-        channel.codes = IntArrays.grow(channel.codes, channel.codeCount);
-        for (int i = knownCount; i < channel.codeCount; i++) {
-            ByteSlice text = source.readSlice();
-            channel.codes[i] = dictionary.intern(text.array(), text.offset(), text.length());
-            channel.knownBytes += text.length() + StringEncoder.ENTRY_OVERHEAD_BYTES;
-        }
-        knownBytes += channel.knownBytes;
-        return channel.codes;
+        return codes;
     }
 }

@@ -1,12 +1,14 @@
 /**
- * Moves the rows of a step between tasks.
+ * Moves the rows of a step between tasks, and emits them in tiles.
  *
  * <pre>
- * sending stage:    batches --Router--> ExchangeSender --ColumnEncoder--> frames
- * receiving stage:  frames --ColumnDecoder--> ExchangeReceiver --RowSorter--> batches
+ * sending stage, once per input:      batch --RowPacker--> PackedRows
+ *                once per channel:    RowRouter --> a RowBlock per task: row indexes within a worker, and otherwise a frame
+ * receiving stage, once per channel:  RowBlocks --> ReceivedRows --TimeSorter--> event order
+ *                  once per key set:  KeySorter --> ExchangeReceiver --RowUnpacker--> tiles
  * </pre>
  *
- * <p>A <em>channel</em> is the sequence of frames of one exchange from one task to one task. Strings are sent once
- * per channel, so a receiver must get every frame of a channel, in order.
+ * <p>A <em>channel</em> serves the exchanges with one input and one routing. A string is sent to a task once for all channels of
+ * an input, so a receiver must get every frame, in order.
  */
 package io.bullpen.exchange;

@@ -2,6 +2,9 @@ package io.bullpen.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
@@ -28,17 +31,17 @@ final class ExchangeHarness {
                 columns.stream().map(column -> new Vector(column.type())).toList();
         final List<ColumnReader> output = new ArrayList<>();
         final List<List<Object>> received = new ArrayList<>();
-        final List<StageChannel.Frame> inbox = new ArrayList<>();
-        final RowChannel channel;
+        final List<StageChannel> channels = new ArrayList<>();
+        final SortedMap<Integer, List<StageChannel.Frame>> inboxesByChannel = new TreeMap<>();
         final ExchangeOperator operator;
 
         Task(PhysicalOperator.Exchange plan, int index, int count) {
-            channel = new RowChannel(
-                    plan.routing(),
-                    column -> () -> input.get(columns.indexOf(column)),
-                    _ -> (receiver, writer) -> addFrame(index, receiver, writer),
-                    index,
-                    count);
+            StageLink link = channel -> {
+                channels.add(channel);
+                return new TaskOutbox(index, channels.size() - 1);
+            };
+            var shared = new ExchangeInput(column -> () -> input.get(columns.indexOf(column)), link, count);
+            RowChannel channel = new RowChannel(plan.routing(), shared, link, index);
             operator = new ExchangeOperator(plan, channel, this::receiveBatch);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
@@ -76,18 +79,18 @@ final class ExchangeHarness {
 
     /** Delivers what has been sent, and returns the rows that each task emits. */
     List<List<List<Object>>> finishStep() {
-        tasks.forEach(task -> task.channel.flush());
+        tasks.forEach(task -> task.channels.forEach(StageChannel::flush));
         sentBytes = tasks.stream()
-                .flatMap(task -> task.inbox.stream())
-                .mapToLong(frame -> frame.bytes().length())
+                .flatMap(task -> task.inboxesByChannel.values().stream().flatMap(List::stream))
+                .mapToLong(StageChannel.Frame::getByteCount)
                 .sum();
         return tasks.stream().map(this::deliverFrames).toList();
     }
 
     /** Ends a step without delivering its frames. */
     void discardFrames() {
-        tasks.forEach(task -> task.channel.flush());
-        tasks.forEach(task -> task.inbox.clear());
+        tasks.forEach(task -> task.channels.forEach(StageChannel::flush));
+        tasks.forEach(task -> task.inboxesByChannel.clear());
     }
 
     /** Returns the size of all messages of the last step. */
@@ -99,18 +102,48 @@ final class ExchangeHarness {
         return tasks.get(taskIndex).output.get(columns.indexOf(column)).read().getDictionary();
     }
 
-    private void addFrame(int sender, int receiver, Consumer<ByteWriter> contentWriter) {
-        ByteWriter content = new ByteWriter();
-        contentWriter.accept(content);
-        byte[] padded = Arrays.copyOf(content.getArray(), content.getLength() + StageChannel.Frame.PADDING_BYTES);
-        tasks.get(receiver).inbox.add(new StageChannel.Frame(sender, new ByteSlice(padded, 0, content.getLength())));
-    }
-
     private List<List<Object>> deliverFrames(Task task) {
         task.received.clear();
-        task.inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
-        task.channel.receiveFrames(task.inbox);
-        task.inbox.clear();
+        task.inboxesByChannel.forEach((channelIndex, inbox) -> {
+            inbox.sort(Comparator.comparingInt(StageChannel.Frame::sender));
+            task.channels.get(channelIndex).receiveFrames(inbox);
+        });
+        task.inboxesByChannel.clear();
         return List.copyOf(task.received);
+    }
+
+    /** Shares rows within each pair of tasks with an even and the next odd index, and encodes all others. */
+    private final class TaskOutbox implements StageLink.Outbox {
+        private final int sender;
+        private final int channelIndex;
+
+        TaskOutbox(int sender, int channelIndex) {
+            this.sender = sender;
+            this.channelIndex = channelIndex;
+        }
+
+        @Override
+        public void sendFrame(int receiver, Consumer<ByteWriter> contentWriter) {
+            ByteWriter content = new ByteWriter();
+            contentWriter.accept(content);
+            byte[] padded = Arrays.copyOf(content.getArray(), content.getLength() + StageChannel.Frame.PADDING_BYTES);
+            addFrame(receiver, new StageChannel.Frame(sender, new ByteSlice(padded, 0, content.getLength())));
+        }
+
+        @Override
+        public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+            if (receiver / 2 != sender / 2) {
+                return false;
+            }
+            addFrame(receiver, new StageChannel.Frame(sender, ByteSlice.EMPTY, rows));
+            return true;
+        }
+
+        private void addFrame(int receiver, StageChannel.Frame frame) {
+            tasks.get(receiver)
+                    .inboxesByChannel
+                    .computeIfAbsent(channelIndex, _ -> new ArrayList<>())
+                    .add(frame);
+        }
     }
 }

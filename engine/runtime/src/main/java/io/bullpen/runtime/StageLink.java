@@ -14,5 +14,10 @@ public interface StageLink {
     interface Outbox {
         /** Adds what {@code contentWriter} appends during this call to the current step's message for {@code receiver}. */
         void sendFrame(int receiver, Consumer<ByteWriter> contentWriter);
+
+        /** Passes {@code rows} as a frame without encoding them, or returns false if {@code receiver} runs in another process. */
+        default boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+            return false;
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.function.Consumer;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Frame;
@@ -29,6 +31,11 @@ final class BoundedLink implements StageLink {
         maxBytes = memoryBytes / EXPANSION;
     }
 
+    /** Makes the failures of this link stop {@code queryIds} too. */
+    void addQueries(List<Integer> queryIds) {
+        guard.queryIds().addAll(queryIds);
+    }
+
     @Override
     public Outbox addChannel(StageChannel channel) {
         Outbox outbox = sender.getExchanges().addChannel(new StageChannel() {
@@ -41,22 +48,41 @@ final class BoundedLink implements StageLink {
             public void receiveFrames(List<Frame> frames) {
                 guard.runAction(() -> {
                     checkSize(frames.stream()
-                            .mapToLong(frame -> frame.bytes().length())
+                            .mapToLong(Frame::getByteCount)
                             .sum());
                     channel.receiveFrames(frames);
                 });
             }
         });
-        return (receiver, contentWriter) -> outbox.sendFrame(receiver, message -> {
-            if (!sender.getStep().equals(sentStep)) {
-                sentStep = sender.getStep();
-                sentBytes = 0;
+        return new Outbox() {
+            @Override
+            public void sendFrame(int receiver, Consumer<ByteWriter> contentWriter) {
+                outbox.sendFrame(receiver, message -> {
+                    int start = message.getLength();
+                    contentWriter.accept(message);
+                    addSentBytes(message.getLength() - start);
+                });
             }
-            int start = message.getLength();
-            contentWriter.accept(message);
-            sentBytes += message.getLength() - start;
-            checkSize(sentBytes);
-        });
+
+            @Override
+            public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+                boolean shared = outbox.tryShareRows(receiver, rows);
+                addSentBytes(shared ? rows.getByteCount() : 0);
+                return shared;
+            }
+        };
+    }
+
+    private void addSentBytes(long byteCount) {
+        if (!sender.getStep().equals(sentStep)) {
+            sentStep = sender.getStep();
+            sentBytes = 0;
+        }
+        sentBytes += byteCount;
+        if (sentBytes > maxBytes) {
+            // The first exchange of an input sends the rows of all its channels.
+            guard.runAction(() -> checkSize(sentBytes));
+        }
     }
 
     private void checkSize(long byteCount) {

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
+import java.util.function.Consumer;
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * The channels from one stage to the next, which share one message per receiver and step. A message without frames is
- * empty.
+ * empty. Its bytes are:
  *
  * <pre>
  * message: | frames | padding |
@@ -25,13 +27,16 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class ExchangeGroup implements StageLink {
+    private final TaskLocation location;
     private final List<StageChannel> channels = new ArrayList<>();
     private final List<OutgoingBuffer> buffers;
     private final BitSet receivers = new BitSet();
+    private final Int2ObjectMap<List<StageMessage.SharedFrame>> sharedFramesByReceiver = new Int2ObjectOpenHashMap<>();
 
-    ExchangeGroup(int taskCount) {
+    ExchangeGroup(TaskLocation location) {
+        this.location = location;
         buffers = Stream.generate(() -> new OutgoingBuffer(ArrayPool.NONE))
-                .limit(taskCount)
+                .limit(location.taskCount())
                 .toList();
     }
 
@@ -39,11 +44,25 @@ final class ExchangeGroup implements StageLink {
     public Outbox addChannel(StageChannel channel) {
         int channelIndex = channels.size();
         channels.add(channel);
-        return (receiver, contentWriter) -> {
-            receivers.set(receiver);
-            ByteWriter message = buffers.get(receiver).getWriter();
-            message.writeVarint(channelIndex);
-            SizedBlocks.writeBlock(message, contentWriter);
+        return new Outbox() {
+            @Override
+            public void sendFrame(int receiver, Consumer<ByteWriter> contentWriter) {
+                receivers.set(receiver);
+                ByteWriter message = buffers.get(receiver).getWriter();
+                message.writeVarint(channelIndex);
+                SizedBlocks.writeBlock(message, contentWriter);
+            }
+
+            @Override
+            public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+                if (!location.localTasks().test(receiver)) {
+                    return false;
+                }
+                sharedFramesByReceiver
+                        .computeIfAbsent(receiver, _ -> new ArrayList<>())
+                        .add(new StageMessage.SharedFrame(channelIndex, rows));
+                return true;
+            }
         };
     }
 
@@ -52,23 +71,32 @@ final class ExchangeGroup implements StageLink {
     }
 
     /** Ends a step, and returns its messages by receiver. */
-    List<ByteSlice> takeMessages() {
+    List<StageMessage> takeMessages() {
         flushChannels();
-        List<ByteSlice> messages = new ArrayList<>(Collections.nCopies(buffers.size(), ByteSlice.EMPTY));
+        List<StageMessage> messages = new ArrayList<>(Collections.nCopies(buffers.size(), StageMessage.EMPTY));
         receivers.stream().forEach(receiver -> {
             OutgoingBuffer buffer = buffers.get(receiver);
             buffer.getWriter().writeLong(0);
-            messages.set(receiver, buffer.takeBytes());
+            messages.set(receiver, new StageMessage(buffer.takeBytes()));
         });
         receivers.clear();
+        sharedFramesByReceiver.forEach((receiver, frames) ->
+                messages.set(receiver, new StageMessage(messages.get(receiver).bytes(), frames)));
+        sharedFramesByReceiver.clear();
         return messages;
     }
 
-    void receiveMessages(List<ByteSlice> messages) {
+    void receiveMessages(List<StageMessage> messages) {
         Int2ObjectMap<List<StageChannel.Frame>> framesByChannel = new Int2ObjectOpenHashMap<>();
         for (int sender = 0; sender < messages.size(); sender++) {
-            if (messages.get(sender).length() > 0) {
-                readFrames(sender, new ByteReader(messages.get(sender)), framesByChannel);
+            StageMessage message = messages.get(sender);
+            if (message.bytes().length() > 0) {
+                readFrames(sender, new ByteReader(message.bytes()), framesByChannel);
+            }
+            for (StageMessage.SharedFrame frame : message.sharedFrames()) {
+                framesByChannel
+                        .computeIfAbsent(frame.channelIndex(), _ -> new ArrayList<>())
+                        .add(new StageChannel.Frame(sender, ByteSlice.EMPTY, frame.rows()));
             }
         }
         framesByChannel

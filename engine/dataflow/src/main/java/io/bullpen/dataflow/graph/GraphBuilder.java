@@ -38,8 +38,7 @@ final class GraphBuilder {
     private static final int BATCH_DIVISOR = 4;
 
     private final PhysicalPlan plan;
-    private final int taskIndex;
-    private final int taskCount;
+    private final TaskLocation location;
     private final GraphMemory memory;
     private final OverInputs overInputs;
     private final DownstreamQueries queries;
@@ -67,24 +66,21 @@ final class GraphBuilder {
     GraphBuilder(
             PhysicalPlan plan,
             Map<String, ReferenceRows> referenceRows,
-            int taskIndex,
-            int taskCount,
+            TaskLocation location,
             PageStore pages,
             @Nullable GraphParts previous) {
 
         outputs = new OutputCollector(pages);
         this.plan = plan;
-        this.taskIndex = taskIndex;
-        this.taskCount = taskCount;
+        this.location = location;
         this.previous = previous;
-        stages = new StageList(taskCount);
+        stages = new StageList(location);
         memory = new GraphMemory(pages, stages::flushExchanges);
         overInputs = new OverInputs(plan);
         queries = new DownstreamQueries(plan, outputs);
         operators = new OperatorFactory(
                 referenceRows,
-                taskIndex,
-                taskCount,
+                location,
                 stages,
                 memory,
                 queries,
@@ -111,8 +107,7 @@ final class GraphBuilder {
         memory.finishMigration();
         previous = null;
         return new GraphParts(
-                taskIndex,
-                taskCount,
+                location,
                 scans,
                 stages.getStages(),
                 outputs,
@@ -207,7 +202,7 @@ final class GraphBuilder {
 
         if (operator instanceof ExchangeOperator exchange) {
             if (exchange.hasSlices() && overInputs.isOverInput(node)) {
-                var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, taskCount);
+                var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, location.taskCount());
                 boundaryStagesByNodeId.put(node.id(), boundaryStages);
                 outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
             }
@@ -242,9 +237,9 @@ final class GraphBuilder {
             var broadcast = new SplitKeyBroadcast(
                     operator,
                     exchange.createSlicedKeyFilter(join.listInputKeys(1)),
-                    Router.createKeyFilter(join.placement(), join.keys(), taskIndex, taskCount),
+                    Router.createKeyFilter(join.placement(), join.keys(), location.taskIndex(), location.taskCount()),
                     stages.getLink(stageIndex - 1),
-                    taskCount);
+                    location.taskCount());
             stages.getStage(stageIndex - 1).addFinishAction(broadcast::sendState);
             stages.getStage(stageIndex).addFinishAction(operator::finishSlices);
         }

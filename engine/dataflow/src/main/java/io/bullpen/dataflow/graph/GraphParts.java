@@ -14,8 +14,7 @@ import java.util.Map;
  * @param unmanagedOperators those that cannot free their memory
  */
 record GraphParts(
-        int taskIndex,
-        int taskCount,
+        TaskLocation location,
         List<SourceScan> scans,
         List<Stage> stages,
         OutputCollector outputs,

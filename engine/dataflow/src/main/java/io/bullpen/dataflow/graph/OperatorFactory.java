@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.exchange.ExchangeInput;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.state.GraphMemory;
@@ -32,14 +35,14 @@ import java.util.Objects;
 /** Creates the operators of one graph, with the channels and tables that they share and the state that they inherit. */
 final class OperatorFactory {
     private final Map<String, ReferenceRows> referenceRows;
-    private final int taskIndex;
-    private final int taskCount;
+    private final TaskLocation location;
     private final StageList stages;
     private final GraphMemory memory;
     private final DownstreamQueries queries;
     private final OperatorTimer timer;
     private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
-    private final Map<Object, List<Integer>> queryIdsByChannel = new HashMap<>();
+    private final Map<NodeOutput, ExchangeInput> exchangeInputs = new HashMap<>();
+    private final Map<Object, BoundedLink> linksByKey = new HashMap<>();
     private final GraphState state = GraphState.createEmpty();
 
     /** Is cleared after the build, because the operators refer to this factory. */
@@ -47,16 +50,14 @@ final class OperatorFactory {
 
     OperatorFactory(
             Map<String, ReferenceRows> referenceRows,
-            int taskIndex,
-            int taskCount,
+            TaskLocation location,
             StageList stages,
             GraphMemory memory,
             DownstreamQueries queries,
             OperatorTimer timer,
             GraphState previous) {
         this.referenceRows = referenceRows;
-        this.taskIndex = taskIndex;
-        this.taskCount = taskCount;
+        this.location = location;
         this.stages = stages;
         this.memory = memory;
         this.queries = queries;
@@ -141,20 +142,29 @@ final class OperatorFactory {
     }
 
     private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input, List<Integer> queryIds) {
-        var key = exchange.createChannelKey(input);
-        List<Integer> channelQueryIds = queryIdsByChannel.computeIfAbsent(key, _ -> new ArrayList<>());
-        channelQueryIds.addAll(queryIds);
+        StageLink inputLink = shareLink(input, input, queryIds);
+        ExchangeInput shared = exchangeInputs.computeIfAbsent(
+                input, _ -> new ExchangeInput(input.getScope(), inputLink, location.taskCount()));
+        // With one task, all routings select the same rows.
+        Object key = (location.taskCount() == 1 && exchange.slicing() == null
+                        ? new PhysicalOperator.Exchange(new Routing.ToSingle(0), exchange.order())
+                        : exchange)
+                .createChannelKey(input);
+        StageLink link = shareLink(key, input, queryIds);
         return channelsByKey.computeIfAbsent(
+                key, _ -> new RowChannel(exchange.routing(), shared, link, location.taskIndex()));
+    }
+
+    /** Returns the link of the channel {@code key}, which from now on also attributes its failures to {@code queryIds}. */
+    private StageLink shareLink(Object key, NodeOutput input, List<Integer> queryIds) {
+        BoundedLink link = linksByKey.computeIfAbsent(
                 key,
-                _ -> new RowChannel(
-                        exchange.routing(),
-                        input.getScope(),
-                        new BoundedLink(
-                                stages.getStage(input.getStageIndex()),
-                                new OperatorGuard(channelQueryIds, timer),
-                                memory.getWorkerLimitBytes()),
-                        taskIndex,
-                        taskCount));
+                _ -> new BoundedLink(
+                        stages.getStage(input.getStageIndex()),
+                        new OperatorGuard(new ArrayList<>(), timer),
+                        memory.getWorkerLimitBytes()));
+        link.addQueries(queryIds);
+        return link;
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StateFileReader;
@@ -42,14 +43,23 @@ public final class OperatorGraph implements TaskGraph {
         return create(plan, referenceRows, taskIndex, taskCount, PageStore.createUnlimited());
     }
 
-    /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
+    /** Returns a graph with empty state for a task that is the only one of its process. */
     public static TaskGraph create(
             PhysicalPlan plan,
             Map<String, ReferenceRows> referenceRows,
             int taskIndex,
             int taskCount,
             PageStore pages) {
-        return new OperatorGraph(new GraphBuilder(plan, referenceRows, taskIndex, taskCount, pages, null).buildGraph());
+        return create(plan, referenceRows, TaskLocation.ofSeparateProcess(taskIndex, taskCount), pages);
+    }
+
+    /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
+    public static TaskGraph create(
+            PhysicalPlan plan,
+            Map<String, ReferenceRows> referenceRows,
+            TaskLocation location,
+            PageStore pages) {
+        return new OperatorGraph(new GraphBuilder(plan, referenceRows, location, pages, null).buildGraph());
     }
 
     @Override
@@ -72,7 +82,7 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public StageOutput runStage(int stage, Step step, List<ByteSlice> messages) {
+    public StageOutput runStage(int stage, Step step, List<StageMessage> messages) {
         parts.stages().get(stage).beginStep(step);
         parts.stages().get(stage - 1).getExchanges().receiveMessages(messages);
         return finishStage(stage);
@@ -129,8 +139,7 @@ public final class OperatorGraph implements TaskGraph {
         return new OperatorGraph(new GraphBuilder(
                         plan,
                         referenceRows,
-                        parts.taskIndex(),
-                        parts.taskCount(),
+parts.location(),
                         parts.memory().getPages(),
                         parts)
                 .buildGraph());
@@ -190,7 +199,7 @@ public final class OperatorGraph implements TaskGraph {
             throw state.getExhaustion().withQueryIds(listQueryIds(node));
         }
         try {
-            node.restoreState(state, parts.taskIndex(), parts.taskCount());
+            node.restoreState(state, parts.location().taskIndex(), parts.location().taskCount());
         } catch (MemoryExhaustedException exhaustion) {
             throw exhaustion.withQueryIds(listQueryIds(Collections.max(
                     parts.state().statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));

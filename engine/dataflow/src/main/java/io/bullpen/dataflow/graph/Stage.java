@@ -43,8 +43,8 @@ final class Stage {
         }
     }
 
-    Stage(int taskCount) {
-        exchanges = new ExchangeGroup(taskCount);
+    Stage(TaskLocation location) {
+        exchanges = new ExchangeGroup(location);
     }
 
     /** Adds a listener after its input, so that it finishes a step after the input has emitted its last rows. */

@@ -13,12 +13,12 @@ import java.util.function.BooleanSupplier;
 /** The stages of a graph under construction. */
 final class StageList {
     private final List<Stage> stages = new ArrayList<>();
-    private final int taskCount;
+    private final TaskLocation location;
     private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer());
 
-    StageList(int taskCount) {
-        this.taskCount = taskCount;
-        stages.add(new Stage(taskCount));
+    StageList(TaskLocation location) {
+        this.location = location;
+        stages.add(new Stage(location));
     }
 
     List<Stage> getStages() {
@@ -42,7 +42,7 @@ final class StageList {
     /** Adds the {@code operator} that turns {@code input} into {@code output}. */
     void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
         while (stages.size() <= output.getStageIndex()) {
-            stages.add(new Stage(taskCount));
+            stages.add(new Stage(location));
         }
         input.getScope().addConsumer(guard.guardConsumer(operator));
         stages.get(input.getStageIndex()).addListener(guard.guardListener(operator));

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.output.OutputChunk;
@@ -39,7 +40,7 @@ public interface TaskGraph {
     }
 
     /** Runs a later stage for one step, with the possibly empty message of each task, by task index. */
-    StageOutput runStage(int stage, Step step, List<ByteSlice> messages);
+    StageOutput runStage(int stage, Step step, List<StageMessage> messages);
 
     /** Continues a stage whose output is not {@link StageOutput#isFinished finished}. No other stage may run before that. */
     StageOutput finishStage(int stage);
@@ -112,7 +113,7 @@ public interface TaskGraph {
      * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
      * @param loadedBytes the most evicted state that an operator has loaded at a time
      */
-    record StageOutput(List<ByteSlice> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
+    record StageOutput(List<StageMessage> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
         static final StageOutput UNFINISHED = new StageOutput(List.of(), List.of(), 0, 0);
 
         /** Returns false if the stage has yielded its thread during a pass over state on disk. */

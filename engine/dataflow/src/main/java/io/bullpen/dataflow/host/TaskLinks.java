@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.host;
 
+import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
@@ -46,6 +47,14 @@ public final class TaskLinks {
         return grid;
     }
 
+    /** A message stays in the process if both its receiver and the task that relays it run on this worker. */
+    public TaskLocation getLocation() {
+        return new TaskLocation(
+                id.index(),
+                getTaskCount(),
+                task -> runsOnThisWorker(task) && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task))));
+    }
+
     public int getChildCount() {
         return children.size();
     }
@@ -77,5 +86,9 @@ public final class TaskLinks {
 
     public void sendToChildren(TaskMessage message) {
         children.forEach(child -> sendMessage(child, message));
+    }
+
+    private boolean runsOnThisWorker(int task) {
+        return generation.tasks().get(task).address().equals(generation.tasks().get(id.index()).address());
     }
 }

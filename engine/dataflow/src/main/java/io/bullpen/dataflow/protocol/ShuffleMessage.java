@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.protocol;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.util.List;
@@ -10,11 +11,11 @@ import java.util.List;
  * @param rows the input of the receiver's next stage
  * @param chunks the encoded rows of the outputs that the receiver writes
  */
-public record ShuffleMessage(int sender, int receiver, ByteSlice rows, List<OutputChunk> chunks) {
+public record ShuffleMessage(int sender, int receiver, StageMessage rows, List<OutputChunk> chunks) {
     public static long countBytes(List<ShuffleMessage> shuffleMessages) {
         long byteCount = 0;
         for (ShuffleMessage shuffleMessage : shuffleMessages) {
-            byteCount += shuffleMessage.rows.length();
+            byteCount += shuffleMessage.rows.getByteCount();
             for (OutputChunk chunk : shuffleMessage.chunks) {
                 byteCount += chunk.records().length();
             }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GraphSwitcher {
     private final TaskAssignment task;
+    private final TaskLocation location;
     private final PlanCache planCache;
     private final Scope scope;
     private final PageStore pages;
@@ -60,12 +62,14 @@ public final class GraphSwitcher {
 
     public GraphSwitcher(
             TaskAssignment task,
+            TaskLocation location,
             PlanCache planCache,
             Scope scope,
             PageStore pages,
             CheckpointStore store,
             SourceReaders readers) {
         this.task = task;
+        this.location = location;
         this.planCache = planCache;
         this.scope = scope;
         this.pages = pages;
@@ -206,7 +210,7 @@ public final class GraphSwitcher {
         PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, timeNanos);
         Map<String, ReferenceRows> referenceRows = planCache.getReferenceRows(catalog, queries, timeNanos);
         graph = graph == null
-                ? OperatorGraph.create(plan, referenceRows, task.id().index(), task.getTaskCount(), pages)
+                ? OperatorGraph.create(plan, referenceRows, location, pages)
                 : graph.switchPlan(plan, referenceRows);
         return graph;
     }

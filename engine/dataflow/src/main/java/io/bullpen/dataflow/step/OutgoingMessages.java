@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
@@ -21,15 +22,15 @@ final class OutgoingMessages {
     private final long maxMessageBytes;
 
     private final Map<Integer, Deque<PagedChunk>> chunksByWriter = new HashMap<>();
-    private List<ByteSlice> messages;
+    private List<StageMessage> messages;
     private long byteCount;
 
-    OutgoingMessages(int sender, List<ByteSlice> messages, long maxStepBytes) {
+    OutgoingMessages(int sender, List<StageMessage> messages, long maxStepBytes) {
         this.sender = sender;
         this.messages = messages;
         maxRoundBytes = 2 * maxStepBytes;
         maxMessageBytes = (long) Math.ceil(maxStepBytes / Math.sqrt(messages.size()));
-        messages.forEach(message -> byteCount += message.length());
+        messages.forEach(message -> byteCount += message.getByteCount());
     }
 
     void addChunk(int writer, PagedChunk chunk) {
@@ -55,14 +56,14 @@ final class OutgoingMessages {
             int receiver = (sender + offset) % messages.size();
             List<OutputChunk> chunks =
                     takeChunks(receiver, receiver == sender ? freeBytes : Math.min(freeBytes, maxMessageBytes));
-            if (messages.get(receiver).length() > 0 || !chunks.isEmpty()) {
+            if (!messages.get(receiver).isEmpty() || !chunks.isEmpty()) {
                 shuffleMessages.add(new ShuffleMessage(sender, receiver, messages.get(receiver), chunks));
             }
             for (OutputChunk chunk : chunks) {
                 freeBytes -= chunk.records().length();
             }
         }
-        messages = Collections.nCopies(messages.size(), ByteSlice.EMPTY);
+        messages = Collections.nCopies(messages.size(), StageMessage.EMPTY);
         return shuffleMessages;
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
@@ -27,7 +28,7 @@ final class PendingStep {
     private List<SourcePoint> replayPoints = List.of();
 
     /** The input of the next stage by sender. Stage 0 needs none. */
-    private List<ByteSlice> stageInputs = List.of();
+    private List<StageMessage> stageInputs = List.of();
 
     private boolean hasAllInputs = true;
     private @Nullable OutgoingMessages outgoing;
@@ -52,7 +53,7 @@ final class PendingStep {
     /** Takes one round of what the last stage that ran has produced for this task, in all tasks. */
     void addRound(TaskMessage.Bundle bundle, int taskCount, PageStore store) {
         if (bundle.round() == 0) {
-            stageInputs = new ArrayList<>(Collections.nCopies(taskCount, ByteSlice.EMPTY));
+            stageInputs = new ArrayList<>(Collections.nCopies(taskCount, StageMessage.EMPTY));
             bundle.shuffleMessages()
                     .forEach(shuffleMessage -> stageInputs.set(shuffleMessage.sender(), shuffleMessage.rows()));
         }
@@ -77,7 +78,7 @@ final class PendingStep {
         return hasAllInputs;
     }
 
-    List<ByteSlice> getStageInputs() {
+    List<StageMessage> getStageInputs() {
         return stageInputs;
     }
 

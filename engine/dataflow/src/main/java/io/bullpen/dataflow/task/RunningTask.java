@@ -111,7 +111,7 @@ final class RunningTask {
                         output,
                         this::onProgress))
                 .toList());
-        var graphs = new GraphSwitcher(task, host.getPlanCache(), scope, pages, store, readers);
+        var graphs = new GraphSwitcher(task, links.getLocation(), host.getPlanCache(), scope, pages, store, readers);
         var router = new OutputRouter(task.id().index(), task.getGeneration(), settings.maxStepBytes());
         runner =
                 new StepRunner(links, scope, pages, counters, readers, graphs, router, output, store, this::onProgress);

@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 
 /** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so little memory that they evict their state. */
 final class GraphDriver {
+    /** Lets a task receive both shared and encoded rows in one step. */
+    private static final int TASKS_PER_WORKER = 3;
+
     private final GraphWorkload workload;
     private final GraphScenario scenario;
     private final Random random;
@@ -105,8 +108,10 @@ final class GraphDriver {
                 .toList();
         PhysicalPlan plan = scenario.buildPlan(timeNanos, started.size());
         for (int index = 0; index < started.size(); index++) {
+            int worker = index / TASKS_PER_WORKER;
+            var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
             TaskGraph graph = OperatorGraph.create(
-                    plan, scenario.computeReferenceRows(timeNanos), index, started.size(), started.get(index).pages);
+                    plan, scenario.computeReferenceRows(timeNanos), location, started.get(index).pages);
             tasks.forEach(earlier -> graph.restoreState(readFiles(earlier.stateFiles)));
             started.get(index).graph = graph;
         }

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -88,7 +89,7 @@ class StageCountTest {
         WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
         TaskGraph graph = OperatorGraph.create(buildPlan("SELECT", false), Map.of("symbols", rows), 0, 1);
         Step step = new Step(Position.BEGINNING, Position.atTime(scenario.getEndNanos()), /* cut= */ true);
-        List<ByteSlice> messages = graph.runSourceStage(step, source).messages();
+        List<StageMessage> messages = graph.runSourceStage(step, source).messages();
         for (int stage = 1; stage < graph.getStageCount(); stage++) {
             messages = graph.runStage(stage, step, messages).messages();
         }

@@ -1,5 +1,6 @@
 package io.bullpen.cli.bench;
 
+import picocli.CommandLine;
 import io.bullpen.benchmark.graph.GraphBenchmark;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.generator.options.Layout;
@@ -58,6 +59,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--tasks", description = "Number of tasks.")
     private int taskCount = 4;
 
+    @Option(names = "--workers", description = "Number of workers. Only rows between two of them are encoded.")
+    private int workerCount = 1;
+
     @Option(names = "--rate", description = "Events per second of event time.")
     private long rate = Schedule.DEFAULT_RATE;
 
@@ -81,6 +85,10 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (workerCount < 1) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(), "--workers is " + workerCount + ", expected at least 1");
+        }
         var settings = new GraphBenchmark.Settings(
                 directory,
                 queryFile,
@@ -92,6 +100,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 splitsKeys,
                 omitsStatistics,
                 taskCount,
+                workerCount,
                 rate,
                 stepMillis,
                 warmUpSeconds,

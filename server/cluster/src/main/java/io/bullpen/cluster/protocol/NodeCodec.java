@@ -1,5 +1,6 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -77,8 +78,9 @@ public final class NodeCodec {
     private static void encodeMessage(ShuffleMessage shuffleMessage, ByteWriter header, List<ByteSlice> body) {
         header.writeVarint(shuffleMessage.sender());
         header.writeVarint(shuffleMessage.receiver());
-        header.writeVarint(shuffleMessage.rows().length());
-        body.add(shuffleMessage.rows());
+        ByteSlice rows = shuffleMessage.rows().requireEncoded();
+        header.writeVarint(rows.length());
+        body.add(rows);
         header.writeVarint(shuffleMessage.chunks().size());
         for (OutputChunk chunk : shuffleMessage.chunks()) {
             header.writeVarint(chunk.queryId());
@@ -121,6 +123,6 @@ public final class NodeCodec {
                     header.readVarintAsInt(),
                     body.readBytes(header.readVarintAsInt())));
         }
-        return new ShuffleMessage(sender, receiver, rows, chunks);
+        return new ShuffleMessage(sender, receiver, new StageMessage(rows), chunks);
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.benchmark.graph;
 
+import io.bullpen.dataflow.graph.TaskLocation;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
@@ -24,12 +26,14 @@ final class GraphTasks {
     private final List<TaskGraph> graphs = new ArrayList<>();
     private final List<DecodedRows> sources = new ArrayList<>();
 
-    GraphTasks(PlannedWorkload workload, PlanChoices choices, int taskCount, long startNanos) {
+    GraphTasks(PlannedWorkload workload, PlanChoices choices, int taskCount, int workerCount, long startNanos) {
         this.workload = workload;
         this.choices = choices;
         PhysicalPlan plan = workload.buildPlan(startNanos, choices);
         for (int task = 0; task < taskCount; task++) {
-            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), task, taskCount));
+            int worker = task % workerCount;
+            var location = new TaskLocation(task, taskCount, other -> other % workerCount == worker);
+            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), location, PageStore.createUnlimited()));
             sources.add(new DecodedRows(workload.stream()));
         }
     }

@@ -1,0 +1,69 @@
+package io.bullpen.exchange;
+
+import java.util.Arrays;
+
+/**
+ * A range of bits in one word of a packed row. It holds the unsigned difference of a value from {@code base}. The loops use one
+ * index for all arrays, because the JIT compiler vectorizes no others.
+ *
+ * @param bitCount 0 if every value equals {@code base}, so that the field occupies no word
+ */
+record BitField(long base, int bitCount, int wordIndex, int shift) {
+    /** Returns the number of bits of the unsigned {@code value}. */
+    static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+
+    /** Returns the largest value that the field can hold. */
+    long getMaxValue() {
+        return Long.compareUnsigned(getMask(), Long.MAX_VALUE - base) < 0 ? base + getMask() : Long.MAX_VALUE;
+    }
+
+    void packValues(long[] values, int start, int end, long[] words) {
+        for (int row = start; row < end; row++) {
+            words[row] |= (values[row] - base) << shift;
+        }
+    }
+
+    /** Requires that {@code base} is 0. */
+    void packMarks(byte[] marks, int start, int end, long[] words) {
+        for (int row = start; row < end; row++) {
+            words[row] |= (long) marks[row] << shift;
+        }
+    }
+
+    void unpackValues(long[] words, int start, int end, long[] values) {
+        if (bitCount == 0) {
+            Arrays.fill(values, start, end, base);
+            return;
+        }
+        long mask = getMask();
+        for (int row = start; row < end; row++) {
+            values[row] = base + ((words[row] >>> shift) & mask);
+        }
+    }
+
+    void unpackMarks(long[] words, int start, int end, byte[] marks) {
+        long mask = getMask();
+        for (int row = start; row < end; row++) {
+            marks[row] = (byte) ((words[row] >>> shift) & mask);
+        }
+    }
+
+    long unpackValue(long word) {
+        return base + ((word >>> shift) & getMask());
+    }
+
+    /** Returns true if the field of one of the words in {@code [start, end)} differs from {@code base}. */
+    boolean hasSetBits(long[] words, int start, int end) {
+        long bits = 0;
+        for (int row = start; row < end; row++) {
+            bits |= words[row];
+        }
+        return ((bits >>> shift) & getMask()) != 0;
+    }
+
+    private long getMask() {
+        return bitCount == 0 ? 0 : -1L >>> -bitCount;
+    }
+}
