@@ -1,6 +1,7 @@
 package io.bullpen.planner;
 
 import io.bullpen.data.KeyGroups;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.Placement;
@@ -104,13 +105,19 @@ final class StrategyChooser {
         Optional<Routing> reused = chooseRunningRouting(totals.keySet());
         Predicate<Partitioning> reusesRouting =
                 partitioning -> partitioning.routesByKey() && reused.equals(Optional.of(deriveRouting(partitioning)));
+        boolean canReuseExchange = reused.isPresent()
+                || (totals.containsKey(Partitioning.of(Strategy.TWO_PHASE))
+                        && !RepresentativeQueries.listRowRoutings(context.running())
+                                .isEmpty());
         // The filter of this query would keep a new exchange small, but later queries join it until it carries all
         // rows.
-        double newRoutingNanos =
-                reused.isPresent() ? CostModel.EXCHANGE_NANOS / getStatistics().taskCount() : 0;
+        double newExchangeNanos = canReuseExchange
+                ? CostModel.SHARED_EXCHANGE_NANOS / getStatistics().taskCount()
+                : 0;
         totals.replaceAll((partitioning, nanos) -> reusesRouting.test(partitioning)
                 ? nanos
-                : nanos * getPenalty(partitioning) + (partitioning.strategy() == Strategy.KEY ? newRoutingNanos : 0));
+                : nanos * getPenalty(partitioning)
+                        + (partitioning.strategy() == Strategy.TWO_PHASE ? 0 : newExchangeNanos));
         return findCheapest(totals, _ -> true).orElseThrow();
     }
 
@@ -217,10 +224,23 @@ final class StrategyChooser {
         if (partitioning.routesByKey() && partitioning.placement().equals(Placement.DEFAULT)) {
             return 1;
         }
+        if (partitioning.strategy() == Strategy.TIME && splitsFrequentKeys()) {
+            return Double.POSITIVE_INFINITY;
+        }
         // An assumed selectivity or key count is no reason to give up routing by the whole key.
         return getStatistics().sampledRowCount() == 0
                         && findObstacle(Strategy.KEY).isEmpty()
                 ? Double.POSITIVE_INFINITY
                 : UNSHARED_STATE_PENALTY;
+    }
+
+    /** Returns true if KEY slices the frequent keys as TIME would, in an exchange that later queries can share. */
+    private boolean splitsFrequentKeys() {
+        List<Expression> keys = segment.input().keys();
+        return segment instanceof Segment.Over over
+                && SlicePlanner.canSplitKeys(over.calls())
+                && !keys.isEmpty()
+                && keys.stream().allMatch(ColumnReference.class::isInstance)
+                && segment.input().pipeline().canEvaluateOnInput(keys);
     }
 }

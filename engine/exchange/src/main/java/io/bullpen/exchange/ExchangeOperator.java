@@ -54,7 +54,9 @@ public final class ExchangeOperator implements Operator {
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        return assignsSequences && column.equals(PhysicalOperator.SEQUENCE) ? receiver.createSequenceReader() : channel.bindColumn(column);
+        return assignsSequences && column.equals(PhysicalOperator.SEQUENCE)
+                ? receiver.createSequenceReader()
+                : channel.bindColumn(column);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.bullpen.exchange;
 
 /** Rows whose words are adjacent in one array. Row r starts at the index {@code r * layout.getWordCount()}. */
-record PackedRows(RowLayout layout, @SuppressWarnings("ArrayRecordComponent") long[] words) {
+record PackedRows(
+        RowLayout layout,
+        @SuppressWarnings("ArrayRecordComponent") long[] words) {
     /** Returns the rows at the indexes {@code rows}, which the caller no longer changes. */
     WordSource selectRows(int[] rows) {
         int stride = layout.getWordCount();

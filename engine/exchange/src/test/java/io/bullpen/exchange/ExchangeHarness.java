@@ -2,9 +2,6 @@ package io.bullpen.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.bullpen.runtime.StageLink;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
@@ -13,10 +10,13 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

@@ -43,6 +43,9 @@ public final class CostModel {
     private static final double SORT_NANOS = 18;
     /** Sending, receiving and sorting a row. */
     public static final double EXCHANGE_NANOS = SEND_NANOS + RECEIVE_NANOS + SORT_NANOS;
+
+    /** An exchange of all rows for many queries, which repeats a join and the tests of about four columns. */
+    public static final double SHARED_EXCHANGE_NANOS = EXCHANGE_NANOS + JOIN_NANOS + 4 * FILTERED_COLUMN_NANOS;
     /** Grouping and copying the rows that another exchange of the same channel has received and sorted. */
     private static final double REGROUP_NANOS = 12;
 

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.function.Consumer;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -9,6 +8,7 @@ import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +47,7 @@ final class BoundedLink implements StageLink {
             @Override
             public void receiveFrames(List<Frame> frames) {
                 guard.runAction(() -> {
-                    checkSize(frames.stream()
-                            .mapToLong(Frame::getByteCount)
-                            .sum());
+                    checkSize(frames.stream().mapToLong(Frame::getByteCount).sum());
                     channel.receiveFrames(frames);
                 });
             }

@@ -1,11 +1,10 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
-import java.util.function.Consumer;
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutgoingBuffer;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**

@@ -1,14 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.plan.physical.Routing;
-import io.bullpen.exchange.ExchangeInput;
-import io.bullpen.runtime.StageLink;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.dataflow.graph.state.OperatorLinks;
 import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.state.StatefulNode;
+import io.bullpen.exchange.ExchangeInput;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.expression.Expression;
@@ -16,10 +14,12 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.LookupTable;

@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StateFileReader;
 import io.bullpen.dataflow.graph.state.StateFileWriter;
@@ -55,10 +54,7 @@ public final class OperatorGraph implements TaskGraph {
 
     /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
     public static TaskGraph create(
-            PhysicalPlan plan,
-            Map<String, ReferenceRows> referenceRows,
-            TaskLocation location,
-            PageStore pages) {
+            PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, TaskLocation location, PageStore pages) {
         return new OperatorGraph(new GraphBuilder(plan, referenceRows, location, pages, null).buildGraph());
     }
 
@@ -137,11 +133,7 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
         return new OperatorGraph(new GraphBuilder(
-                        plan,
-                        referenceRows,
-parts.location(),
-                        parts.memory().getPages(),
-                        parts)
+                        plan, referenceRows, parts.location(), parts.memory().getPages(), parts)
                 .buildGraph());
     }
 
@@ -199,7 +191,8 @@ parts.location(),
             throw state.getExhaustion().withQueryIds(listQueryIds(node));
         }
         try {
-            node.restoreState(state, parts.location().taskIndex(), parts.location().taskCount());
+            node.restoreState(
+                    state, parts.location().taskIndex(), parts.location().taskCount());
         } catch (MemoryExhaustedException exhaustion) {
             throw exhaustion.withQueryIds(listQueryIds(Collections.max(
                     parts.state().statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));

@@ -1,8 +1,7 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StoredState;

@@ -1,7 +1,7 @@
 package io.bullpen.dataflow.host;
 
-import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.catalog.Generation;
+import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -89,6 +89,10 @@ public final class TaskLinks {
     }
 
     private boolean runsOnThisWorker(int task) {
-        return generation.tasks().get(task).address().equals(generation.tasks().get(id.index()).address());
+        return generation
+                .tasks()
+                .get(task)
+                .address()
+                .equals(generation.tasks().get(id.index()).address());
     }
 }

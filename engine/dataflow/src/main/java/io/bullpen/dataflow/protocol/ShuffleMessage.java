@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.protocol;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -13,6 +12,7 @@ import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;

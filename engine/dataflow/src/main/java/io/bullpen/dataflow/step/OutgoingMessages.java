@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.step;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.protocol.ShuffleMessage;

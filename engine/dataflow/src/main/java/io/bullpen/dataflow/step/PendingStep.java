@@ -1,9 +1,8 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.memory.PageList;

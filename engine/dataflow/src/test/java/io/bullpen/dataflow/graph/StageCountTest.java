@@ -2,9 +2,8 @@ package io.bullpen.dataflow.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;

@@ -1,6 +1,5 @@
 package io.bullpen.cli.bench;
 
-import picocli.CommandLine;
 import io.bullpen.benchmark.graph.GraphBenchmark;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.generator.options.Layout;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

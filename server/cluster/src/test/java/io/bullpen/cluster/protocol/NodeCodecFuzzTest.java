@@ -2,8 +2,8 @@ package io.bullpen.cluster.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -33,7 +33,11 @@ class NodeCodecFuzzTest {
                                 true,
                                 List.of(
                                         new ShuffleMessage(4, 3, new StageMessage(rows), List.of()),
-                                        new ShuffleMessage(4, 2, new StageMessage(rows), List.of(new OutputChunk(7, 8, 1, rows)))))),
+                                        new ShuffleMessage(
+                                                4,
+                                                2,
+                                                new StageMessage(rows),
+                                                List.of(new OutputChunk(7, 8, 1, rows)))))),
                 new NodeMessage.HoldRequest(task, 9, true, "coordinator:1"),
                 new NodeMessage.Heartbeat(
                         new NodeMessage.WorkerIdentity("worker", 1, "worker:2", 3),

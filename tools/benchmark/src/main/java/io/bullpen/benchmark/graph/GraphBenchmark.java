@@ -91,7 +91,8 @@ public final class GraphBenchmark {
         PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
-        GraphTasks tasks = new GraphTasks(workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0));
+        GraphTasks tasks =
+                new GraphTasks(workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0));
         runSteps(workload, tasks, createFeed(stream, settings.seed()))
                 .printReport(out, (double) settings.rate() * settings.measuredSeconds());
         MemoryMXBean memory = ManagementFactory.getMemoryMXBean();

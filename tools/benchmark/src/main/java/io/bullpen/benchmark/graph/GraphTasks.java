@@ -1,11 +1,11 @@
 package io.bullpen.benchmark.graph;
 
-import io.bullpen.dataflow.graph.TaskLocation;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.TaskLocation;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;

@@ -1,10 +1,10 @@
 package io.bullpen.benchmark.graph;
 
-import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Hashing;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.io.PrintWriter;
 import java.util.Collections;
@@ -40,7 +40,8 @@ final class GraphTotals {
 
     /** The checksum is a sum over the records, so it does not depend on their order. */
     void addOutput(TaskGraph.StageOutput output) {
-        exchangeBytes += output.messages().stream().mapToLong(StageMessage::getByteCount).sum();
+        exchangeBytes +=
+                output.messages().stream().mapToLong(StageMessage::getByteCount).sum();
         for (OutputChunk chunk : output.takeChunks()) {
             resultCount += chunk.rowCount();
             ByteReader records = new ByteReader(chunk.records());
