@@ -43,6 +43,7 @@ public final class ProcessCpuMeter implements CpuMeter {
     private final Scheduler timer;
     private final Scheduler benchmarkThread;
     private final List<MeteredThread> threads = new CopyOnWriteArrayList<>();
+    private final ThreadCounter threadCounter = new ThreadCounter();
     private final Deflater deflater = new Deflater();
     private final ByteBuffer referenceInput = ByteBuffer.allocateDirect(REFERENCE_BYTES);
     private final ByteBuffer referenceOutput = ByteBuffer.allocateDirect(2 * REFERENCE_BYTES);
@@ -105,6 +106,16 @@ public final class ProcessCpuMeter implements CpuMeter {
         stalledNanos = 0;
         referenceReported = true;
         return sample;
+    }
+
+    @Override
+    public List<ThreadTotals> listThreadTotals() {
+        return threadCounter.listTotals(
+                threads.stream()
+                        .filter(thread -> !thread.equals(benchmarkThread))
+                        .map(MeteredThread::readTotal)
+                        .toList(),
+                SYSTEM.getProcessCpuTime());
     }
 
     @Override
@@ -175,6 +186,7 @@ public final class ProcessCpuMeter implements CpuMeter {
         private boolean busy;
         private long changeNanos;
         private long busyNanos;
+        private long sampledBusyNanos;
         private long sampledCpuNanos;
 
         MeteredThread(Scheduler thread) {
@@ -195,10 +207,15 @@ public final class ProcessCpuMeter implements CpuMeter {
         synchronized ThreadTime takeTime() {
             setBusy(busy);
             long cpuNanos = threadId == 0 ? 0 : THREADS.getThreadCpuTime(threadId);
-            ThreadTime time = new ThreadTime(busyNanos, cpuNanos - sampledCpuNanos);
-            busyNanos = 0;
+            ThreadTime time = new ThreadTime(busyNanos - sampledBusyNanos, cpuNanos - sampledCpuNanos);
+            sampledBusyNanos = busyNanos;
             sampledCpuNanos = cpuNanos;
             return time;
+        }
+
+        synchronized ThreadCounter.BusyTime readTotal() {
+            setBusy(busy);
+            return new ThreadCounter.BusyTime(threadId, busyNanos);
         }
 
         private void runAction(Runnable action) {

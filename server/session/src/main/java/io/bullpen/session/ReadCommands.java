@@ -2,8 +2,10 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.status.ActivityViews;
 import io.bullpen.session.status.ObjectDescription;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.system.SessionContext;
@@ -12,6 +14,8 @@ import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
+import java.util.List;
+import java.util.function.Function;
 
 /** The statements that return rows. */
 final class ReadCommands {
@@ -54,18 +58,33 @@ final class ReadCommands {
     }
 
     Execution prepareShow(Statement.Show statement) {
+        if (statement.subject().equals("steps") || statement.subject().equals("threads")) {
+            return prepareActivity(statement.subject().equals("steps"));
+        }
         return returnRows(new StatusViews(control.getCatalog(), control.getStatus())
                 .findView(statement.subject())
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, USERS, HISTORY, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, HISTORY, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 
     Execution prepareDescribe(Statement.Describe statement) {
         return returnRows(
                 ObjectDescription.describeObject(control.getCatalog(), control.getStatus(), namespace, statement));
+    }
+
+    private Execution prepareActivity(boolean listsSteps) {
+        Function<List<WorkerActivity>, ResultTable> view = workers -> {
+            ActivityViews views = new ActivityViews(control.getCatalog(), workers);
+            return listsSteps ? views.listSteps() : views.listThreads();
+        };
+        return new Execution(
+                view.apply(List.of()).columns(),
+                () -> new Result.Rows(
+                        ResultCursor.of(view.apply(StatementFutures.awaitResult(control.readActivity(listsSteps)))
+                                .rows())));
     }
 
     private static Execution returnRows(ResultTable relation) {

@@ -4,6 +4,7 @@ import io.bullpen.environment.CpuMeter;
 import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.DelegatingScheduler;
 import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.ThreadTotals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -86,6 +87,11 @@ public final class SimulatedCpu implements CpuMeter {
             usage.cpuMicros = 0;
         }
         return sample;
+    }
+
+    @Override
+    public List<ThreadTotals> listThreadTotals() {
+        return List.of();
     }
 
     @Override

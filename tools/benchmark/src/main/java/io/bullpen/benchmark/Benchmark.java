@@ -39,7 +39,7 @@ public record Benchmark(
                 return new StrategyComparison(this, settings, log, progress)
                         .compareStrategies(describeConditions(settings));
             }
-            BenchmarkRun run = new BenchmarkRun(settings, log, kafka.namespace(), cluster, processes, progress);
+            BenchmarkRun run = new BenchmarkRun(settings, log, kafka, cluster, processes, progress);
             Measurements measurements = settings.getFeed().schedule().paced() ? run.runPaced() : run.runPreloaded();
 
             progress.accept("Comparing the output with the reference");
@@ -54,7 +54,11 @@ public record Benchmark(
             Set<String> strategies = new TreeSet<>();
             cluster.visitQueries(settings.listQueryNames()::contains, row -> strategies.add(row.getString("strategy")));
             runConditions.put("strategies", String.join(" ", strategies));
-            return buildReport(runConditions, verification, measurements);
+            Report report = buildReport(runConditions, verification, measurements);
+            if (report.isVerified()) {
+                run.addTimeFigures(report, measurements.getInterval());
+            }
+            return report;
         }
     }
 

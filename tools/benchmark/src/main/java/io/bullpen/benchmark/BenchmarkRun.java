@@ -1,7 +1,6 @@
 package io.bullpen.benchmark;
 
 import io.bullpen.catalog.CatalogLog;
-import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
@@ -32,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the feed of one benchmark through a cluster whose tables exist, and measures until the output is committed. */
@@ -45,29 +45,32 @@ final class BenchmarkRun {
 
     private final BenchmarkSettings settings;
     private final KafkaLogService log;
-    private final Namespace namespace;
+    private final KafkaTarget kafka;
     private final ClusterClient cluster;
     private final ClusterProcesses processes;
     private final Consumer<String> progress;
     private final Set<String> ownQueryNames;
     private final Sampler sampler;
+    private final ActivitySampler activity;
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private final SortedMap<Duration, String> pendingStatements;
     private List<String> retainedQueryNames;
     private boolean hasKilledWorker;
+    private @Nullable Histogram floorLatenciesMillis;
     private @Nullable LatencyRecorder latency;
     private @Nullable ResultConsumerGroup consumer;
 
     BenchmarkRun(
             BenchmarkSettings settings,
             KafkaLogService log,
-            Namespace namespace,
+            KafkaTarget kafka,
             ClusterClient cluster,
             ClusterProcesses processes,
             Consumer<String> progress) {
         this.settings = settings;
         this.log = log;
-        this.namespace = namespace;
+        this.kafka = kafka;
+        activity = new ActivitySampler(cluster);
         this.cluster = cluster;
         this.processes = processes;
         this.progress = progress;
@@ -84,24 +87,29 @@ final class BenchmarkRun {
         List<String> createdNames = settings.workload().parseQueries().stream()
                 .map(Statement.CreateQuery::name)
                 .toList();
-        Collection<QueryEntry> queries = CatalogLog.readCatalog(log, namespace).join().queries().values().stream()
-                .filter(query -> query.endNanos() == QueryEntry.NO_END)
-                .filter(query -> createdNames.contains(query.query().name()))
-                .toList();
+        Collection<QueryEntry> queries =
+                CatalogLog.readCatalog(log, kafka.namespace()).join().queries().values().stream()
+                        .filter(query -> query.endNanos() == QueryEntry.NO_END)
+                        .filter(query -> createdNames.contains(query.query().name()))
+                        .toList();
         try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
             try (ResultConsumerGroup results = new ResultConsumerGroup(log, drawConsumedQueries(queries), latency);
-                    var _ = new ResultTruncator(log, drawTruncatedTopics(queries))) {
+                    var _ = new ResultTruncator(log, drawTruncatedTopics(queries));
+                    KafkaFloor floor = new KafkaFloor(kafka, log)) {
                 consumer = results;
+                floorLatenciesMillis = floor.getLatenciesMillis();
                 while (!generator.getCompletion().isDone()) {
+                    floor.setRecording(Instant.now().isAfter(warmUpEnd));
                     takeSample(generator);
                     killWorkerIfDue(generator.getStart());
                     probeMemoryIfDue(generator.getStart());
                     executeDueStatements(generator.getStart());
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
+                floor.setRecording(false);
                 generator.getCompletion().join();
                 cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
                 awaitOutput(generator, generator.getEnd());
@@ -134,6 +142,24 @@ final class BenchmarkRun {
             awaitOutput(generator, generator.getEnd());
             return finishRun(generator, creationTime, _ -> true);
         }
+    }
+
+    /** Reports where the time within {@code interval} went. */
+    void addTimeFigures(Report report, MeasuredInterval interval) {
+        double floorMillis = Double.NaN;
+        if (floorLatenciesMillis != null && floorLatenciesMillis.getTotalCount() > 0) {
+            Measurements.addPercentiles(report.addSection("latency"), "kafka_floor", floorLatenciesMillis);
+            floorMillis = (double) floorLatenciesMillis.getValueAtPercentile(50);
+        }
+        FeedOptions feed = settings.getFeed();
+        activity.getSteps()
+                .addFigures(
+                        report,
+                        interval,
+                        feed.schedule().paced() ? feed.disorder().allowedLateness() : null,
+                        floorMillis);
+        activity.addThreadFigures(report, interval);
+        report.moveToEnd("headline");
     }
 
     /** Returns the queries to verify, whose results are all still in the log. */
@@ -232,6 +258,7 @@ final class BenchmarkRun {
 
     private Measurements finishRun(Generator generator, Duration creationTime, Predicate<Sample> isMeasured)
             throws SQLException, IOException, InterruptedException {
+        activity.pollWorkers();
         List<Sample> samples = sampler.getSamples().stream().filter(isMeasured).toList();
         if (samples.size() < 2) {
             throw new BenchmarkException("the run was too short to measure; use a longer --duration");
@@ -278,6 +305,7 @@ final class BenchmarkRun {
                 .mapToLong(generator.getProgress()::getRecordCount)
                 .sum();
         Sample sample = sampler.takeSample(sentCount, consumer == null ? 0 : consumer.getCpuSeconds());
+        activity.pollIfDue();
         List<Sample> samples = sampler.getSamples();
         int previousIndex = samples.size() - 1 - SAMPLES_PER_PROGRESS_LINE;
         if (previousIndex >= 0 && previousIndex % SAMPLES_PER_PROGRESS_LINE == 0) {

@@ -34,8 +34,12 @@ record Measurements(
         Map<String, Integer> workerCountsByRole,
         List<Long> workerPeakMebibytes,
         List<MemoryProbe> memoryProbes) {
+    MeasuredInterval getInterval() {
+        return new MeasuredInterval(samples.getFirst(), samples.getLast());
+    }
+
     void addFigures(Report report) {
-        MeasuredInterval interval = new MeasuredInterval(samples.getFirst(), samples.getLast());
+        MeasuredInterval interval = getInterval();
         addThroughput(report.addSection("throughput"), interval);
         addCost(report.addSection("cost"), interval);
         addBalance(report.addSection("balance"), interval);
@@ -179,7 +183,7 @@ record Measurements(
         }
     }
 
-    private static void addPercentiles(Report.Section section, String name, Histogram histogram) {
+    static void addPercentiles(Report.Section section, String name, Histogram histogram) {
         section.addValue(name + "_p50_ms", histogram.getValueAtPercentile(50));
         section.addValue(name + "_p99_ms", histogram.getValueAtPercentile(99));
         section.addValue(name + "_max_ms", histogram.getMaxValue());

@@ -8,12 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /** The figures of a run in named sections. The text and the JSON show the same names and values. */
 public final class Report {
-    private final Map<String, Section> sections = new LinkedHashMap<>();
+    private final SequencedMap<String, Section> sections = new LinkedHashMap<>();
     private final boolean verified;
 
     /** Figures by name. A figure that is not finite was not measurable, and is left out. */
@@ -60,6 +61,10 @@ public final class Report {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         sections.forEach((title, section) -> json.putPOJO(title, section.figures));
         return json.toPrettyString();
+    }
+
+    void moveToEnd(String title) {
+        sections.putLast(title, addSection(title));
     }
 
     Section addSection(String title) {

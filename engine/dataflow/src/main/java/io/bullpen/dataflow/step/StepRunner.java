@@ -13,6 +13,7 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.StepHistory;
 import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
@@ -51,6 +52,7 @@ public final class StepRunner {
     private final OutputRouter outputRouter;
     private final GraphSwitcher graphs;
     private final Shuffle shuffle;
+    private final StepHistory history;
     private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
     private Catalog catalog = Catalog.EMPTY;
 
@@ -62,6 +64,7 @@ public final class StepRunner {
     private long finishedStep;
     private long finishedStepBytes;
     private boolean runScheduled;
+    private long runStartNanos;
 
     /** The step whose next stage has yielded the thread. */
     private @Nullable PendingStep yieldedStep;
@@ -86,6 +89,7 @@ public final class StepRunner {
         this.store = store;
         this.progressListener = progressListener;
         this.graphs = graphs;
+        history = new StepHistory(scope);
         this.outputRouter = outputRouter;
         shuffle = new Shuffle(links, input -> scope.execute(() -> onStageInput(input)));
     }
@@ -105,6 +109,7 @@ public final class StepRunner {
     public void onStepStart(TaskMessage.StepStart start) {
         pendingSteps.put(start.step(), new PendingStep(start, announcedEnd));
         announcedEnd = start.end();
+        history.onStepStart(start);
         counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, pendingSteps.size());
         scheduleRun();
     }
@@ -112,6 +117,10 @@ public final class StepRunner {
     /** Any thread may call it. */
     public void onBundle(TaskMessage.Bundle bundle) {
         shuffle.onBundle(bundle);
+    }
+
+    public StepHistory getHistory() {
+        return history;
     }
 
     public long getFinishedStep() {
@@ -161,6 +170,7 @@ public final class StepRunner {
         scope.execute(() -> {
             runScheduled = false;
             long startMillis = scope.getElapsedMillis();
+            runStartNanos = scope.getElapsedNanos();
             if (tryRunStage()) {
                 counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
                 scheduleRun();
@@ -233,6 +243,11 @@ public final class StepRunner {
     }
 
     private void finishStage(PendingStep step, TaskGraph.StageOutput output) {
+        history.addWork(
+                step.getAnnouncement().step(),
+                step.getNextStage(),
+                scope.getElapsedNanos() - runStartNanos,
+                output.isFinished() ? output.computedRowCount() : 0);
         yieldedStep = output.isFinished() ? null : step;
         if (yieldedStep != null) {
             return;
@@ -261,6 +276,7 @@ public final class StepRunner {
         counters.addAmount(TaskMetric.STEPS, 1);
         CompletableFuture<Void> outputCommitted =
                 sink.addStep(step.getInterval().end(), step.listChunks());
+        history.finishStep(finishedStep, outputCommitted);
         if (step.getAnnouncement().checkpoint()) {
             var _ = sink.requireReadPositions();
             reportCheckpoint(step, outputCommitted);

@@ -13,6 +13,7 @@ import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
+import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -194,6 +195,11 @@ final class RunningTask {
 
     List<TaskStatus.PartitionStatus> samplePartitions() {
         return readers.sampleStatus();
+    }
+
+    /** Any thread may call it. */
+    List<StepTiming> listSteps() {
+        return runner.getHistory().listSteps();
     }
 
     void requestCheckpoint() {

@@ -9,6 +9,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -130,6 +131,12 @@ public final class Task {
 
     public Generation getGeneration() {
         return assignment.getGeneration();
+    }
+
+    /** Returns the steps that this task has committed last. */
+    public List<StepTiming> listSteps() {
+        RunningTask started = running;
+        return started == null ? List.of() : started.listSteps();
     }
 
     /** Returns a recent status, or null while the task is starting. */

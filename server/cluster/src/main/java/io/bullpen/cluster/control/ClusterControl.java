@@ -6,6 +6,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,11 @@ public interface ClusterControl {
 
     /** Returns the counters of a query's operators by node ID, from each task of {@code dataflow} that answers in time. */
     CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId);
+
+    /** Returns where the time of each worker that answers in time has gone. */
+    default CompletableFuture<List<WorkerActivity>> readActivity(boolean includesSteps) {
+        return CompletableFuture.completedFuture(List.of());
+    }
 
     /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
     CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);

@@ -20,6 +20,7 @@ import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.cluster.source.ArrivalRecorder;
 import io.bullpen.cluster.source.FutureRecordMonitor;
 import io.bullpen.cluster.source.IdleMonitor;
@@ -73,7 +74,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final LeaderVerifier leaderVerifier;
     private final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
-    private final ProfileRequests profiles;
+    private final WorkerRequests requests;
     private final PauseDetector pauses;
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
@@ -109,7 +110,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         pauses = new PauseDetector(scope);
-        profiles = new ProfileRequests(environment, scope);
+        requests = new WorkerRequests(environment, scope);
     }
 
     public void start() {
@@ -176,7 +177,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     @Override
     public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
         return CompletableFuture.completedFuture(dataflow)
-                .thenComposeAsync(_ -> profiles.requestProfiles(dataflow, queryId), scope);
+                .thenComposeAsync(_ -> requests.requestProfiles(dataflow, queryId), scope);
+    }
+
+    @Override
+    public CompletableFuture<List<WorkerActivity>> readActivity(boolean includesSteps) {
+        return CompletableFuture.completedFuture(getStatus())
+                .thenComposeAsync(status -> requests.requestActivity(status, includesSteps), scope);
     }
 
     @Override
@@ -211,7 +218,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private void onMessage(NodeMessage message) {
         Leader current = leader;
         if (message instanceof NodeMessage.ProfileReply reply) {
-            profiles.onReply(reply);
+            requests.onReply(reply);
+        } else if (message instanceof NodeMessage.ActivityReply reply) {
+            requests.onReply(reply);
         } else if (message instanceof NodeMessage.LeaseExtension(String leaderToken)) {
             Optional.ofNullable(getCatalog().leader())
                     .filter(recorded -> recorded.formatToken().equals(leaderToken))

@@ -68,6 +68,12 @@ public sealed interface NodeMessage {
     /** Asks a task for the counters of a query's operators. */
     record ProfileRequest(long requestId, TaskId task, int queryId, String replyAddress) implements NodeMessage {}
 
+    /** Asks a worker, on behalf of the leader, where its time has gone. */
+    record ActivityRequest(long requestId, boolean includesSteps) implements NodeMessage {}
+
+    /** Answers an {@link ActivityRequest}. */
+    record ActivityReply(long requestId, WorkerActivity activity) implements NodeMessage {}
+
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
 

@@ -10,6 +10,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
@@ -221,6 +222,8 @@ public final class Worker implements AutoCloseable {
             scope.execute(() -> onHoldRequest(request));
         } else if (message instanceof NodeMessage.PeerHeartbeat(String address)) {
             scope.execute(() -> peers.onHeartbeat(address));
+        } else if (message instanceof NodeMessage.ActivityRequest request) {
+            scope.execute(() -> reportActivity(request));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
         } else if (message instanceof NodeMessage.Probe(long probeMillis, boolean benchmark)) {
@@ -262,6 +265,19 @@ public final class Worker implements AutoCloseable {
                     profiles -> environment.sendMessage(
                             request.replyAddress(), new NodeMessage.ProfileReply(request.requestId(), profiles)));
         }
+    }
+
+    private void reportActivity(NodeMessage.ActivityRequest request) {
+        List<WorkerActivity.TaskSteps> steps = tasks.entrySet().stream()
+                .filter(_ -> request.includesSteps())
+                .map(task -> new WorkerActivity.TaskSteps(
+                        task.getKey(), task.getValue().listSteps()))
+                .toList();
+        var activity = new WorkerActivity(identity.id(), cpuMeter.listThreadTotals(), steps);
+        leaderVerifier
+                .findLeader()
+                .ifPresent(leader -> environment.sendMessage(
+                        leader.address(), new NodeMessage.ActivityReply(request.requestId(), activity)));
     }
 
     private void onHoldRequest(NodeMessage.HoldRequest request) {

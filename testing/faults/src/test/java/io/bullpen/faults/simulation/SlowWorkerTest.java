@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.data.Column;
+import io.bullpen.session.status.ActivityViews;
+import io.bullpen.session.value.ResultTable;
 import io.bullpen.simulation.SimulatedCpu;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +104,23 @@ class SlowWorkerTest extends ClusterFixture {
 
         assertPlacementIsStable();
         assertThat(getWorker("b").performance().utilization()).isGreaterThan(0.5);
+    }
+
+    @Test
+    void showsTheWorkerWhoseTasksFinishLast() {
+        startCopies("a", "b");
+        getCpu("b").setActionMicros(8 * ACTION_MICROS);
+        runFeed(10_000);
+        var workers = simulator.awaitResult(cluster.findLeader().orElseThrow().readActivity(/* includesSteps= */ true));
+
+        ResultTable steps = new ActivityViews(getCatalog(), workers).listSteps();
+        List<String> names = steps.columns().stream().map(Column::name).toList();
+        assertThat(steps.rows())
+                .filteredOn(row -> "commit".equals(row.get(names.indexOf("phase"))))
+                .hasSizeGreaterThan(20);
+        assertThat(steps.rows())
+                .filteredOn(row -> "b".equals(row.get(names.indexOf("last_worker"))))
+                .hasSizeGreaterThan(steps.rows().size() * 2 / 3);
     }
 
     @Test
