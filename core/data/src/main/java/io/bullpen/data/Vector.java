@@ -23,6 +23,7 @@ public final class Vector {
     public static final byte PRESENT = 0;
     public static final byte NULL = 1;
 
+    private static final int MAX_UNPADDED_CAPACITY = 16;
     private static final long NULL_IN_EACH_BYTE = NULL * 0x0101_0101_0101_0101L;
     private static final EvaluationError[] ERRORS = EvaluationError.values();
 
@@ -90,6 +91,8 @@ public final class Vector {
         usedCapacity = Math.max(usedCapacity, capacity);
         if (capacity > words.length) {
             int newCapacity = Math.max(capacity, words.length * 2);
+            // Vector loops read 64 rows at a time, and would copy a shorter array.
+            newCapacity += newCapacity > MAX_UNPADDED_CAPACITY ? -newCapacity & (Long.SIZE - 1) : 0;
             HeapMargin.checkVectorAllocation((long) newCapacity * Long.BYTES);
             words = Arrays.copyOf(words, newCapacity);
             marks = marked ? Arrays.copyOf(marks, words.length) : marks;
@@ -125,6 +128,11 @@ public final class Vector {
             markBits |= marks[row] & 0xFF;
         }
         return (markBits & ~NULL_IN_EACH_BYTE) != 0;
+    }
+
+    /** Returns true if no row in [start, end) is NULL or an error. */
+    public boolean arePresent(int start, int end) {
+        return !marked || (marks[start] == PRESENT && Arrays.equals(marks, start, end - 1, marks, start + 1, end));
     }
 
     /** Returns the marks for reading or writing. Afterwards {@link #hasMarks} is true. */

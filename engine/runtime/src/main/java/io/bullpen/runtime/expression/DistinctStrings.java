@@ -57,6 +57,15 @@ final class DistinctStrings {
         return newValueScope.bind(expression);
     }
 
+    /** Returns a bound of {@link #toKey} for a column with {@code dictionary}. */
+    static int countKeys(StringDictionary dictionary) {
+        return MARK_COUNT + dictionary.size();
+    }
+
+    int getKey(int valueId) {
+        return keysByValueId.getInt(valueId);
+    }
+
     /** Makes the IDs start again with the next batch. */
     void requestRestart() {
         restartRequested = true;
@@ -69,7 +78,7 @@ final class DistinctStrings {
             restart(dictionary);
         }
         int rowCount = scope.getRowCount();
-        valueIdsByKey = IntArrays.grow(valueIdsByKey, MARK_COUNT + dictionary.size());
+        valueIdsByKey = IntArrays.grow(valueIdsByKey, countKeys(dictionary));
         long[] codes = strings.getWords();
         if (strings.hasMarks()
                 ? tryTranslateMarked(codes, strings.useMarks(), rowCount, valueIds)
@@ -97,7 +106,7 @@ final class DistinctStrings {
         return signBits >= 0;
     }
 
-    private static int toKey(long code, int mark) {
+    static int toKey(long code, int mark) {
         return mark | ((MARK_COUNT + (int) code) & ((mark - 1) >> 31));
     }
 

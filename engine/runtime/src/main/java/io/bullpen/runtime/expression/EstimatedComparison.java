@@ -11,6 +11,8 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.MaskKernels;
+import io.bullpen.runtime.RowMask;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -41,6 +43,8 @@ final class EstimatedComparison implements ColumnReader {
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> rowBuffer;
     private final Supplier<Vector> exactBuffer;
+    private final Supplier<RowMask> trueBuffer;
+    private final Supplier<RowMask> undecidedBuffer;
     private final List<Operand> operands = new ArrayList<>();
     private final Estimator lesserSide;
     private final Estimator greaterSide;
@@ -60,6 +64,8 @@ final class EstimatedComparison implements ColumnReader {
         borrower = scope.getPool().createBorrower();
         rowBuffer = borrower.bindIndexArray();
         exactBuffer = borrower.bindVector(SqlType.BOOLEAN);
+        trueBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);
+        undecidedBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);
         boolean greater =
                 Objects.requireNonNull(Inequality.find(comparison.function())).greater();
         lesserSide = createEstimator(comparison.arguments().get(greater ? 1 : 0));
@@ -79,51 +85,71 @@ final class EstimatedComparison implements ColumnReader {
     @Override
     public Vector read() {
         int rowCount = scope.getRowCount();
+        RowMask trueRows = trueBuffer.get();
+        int undecidedCount = decideRows(trueRows);
         Vector result = resultBuffer.get();
         result.reset(rowCount);
+        long[] words = result.getWords();
+        long[] maskWords = trueRows.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = (maskWords[row >> 6] >>> row) & 1;
+        }
         for (Operand operand : operands) {
-            operand.beginBatch(result);
+            operand.mergeMarks(result);
         }
-        int undecidedCount = 0;
-        for (int firstRow = 0; firstRow < rowCount; firstRow += ValueIntervals.CAPACITY) {
-            int count = Math.min(ValueIntervals.CAPACITY, rowCount - firstRow);
-            undecidedCount = decideRows(firstRow, count, result.getWords(), undecidedCount);
-        }
-        if (undecidedCount > 0) {
-            computeExactly(rowBuffer.get(), undecidedCount, result);
+        for (int i = 0; i < undecidedCount; i++) {
+            int row = rowBuffer.get()[i];
+            words[row] = exactBuffer.get().getWords()[i];
+            result.setMark(row, exactBuffer.get().getMark(i));
         }
         borrower.returnBuffers();
         return result;
     }
 
-    /** Appends the undecided rows of a chunk to the {@code listedCount} in {@code rowBuffer}, and returns the total. */
-    private int decideRows(int firstRow, int count, long[] conditions, int listedCount) {
-        ValueIntervals differences = lesserSide.estimateRows(firstRow, count);
-        differences.add(greaterSide.estimateRows(firstRow, count), -1);
-        int[] undecidedRows = rowBuffer.get();
-        int undecidedCount = listedCount;
-        for (int i = 0; i < count; i++) {
-            double difference = differences.centers[i];
-            conditions[firstRow + i] = Double.doubleToRawLongBits(difference) >>> 63;
-            // The factor covers the rounding of the subtraction. NaN fails the comparison.
-            boolean decided = Math.abs(difference) > 1.01 * differences.radii[i];
-            if (!decided) {
-                undecidedRows[undecidedCount++] = firstRow + i;
-            }
+    /** Selects the TRUE rows without computing the column, and returns false if a row is an error. */
+    boolean trySelectTrue(RowMask trueRows) {
+        int undecidedCount = decideRows(trueRows);
+        boolean errorFree = true;
+        for (Operand operand : operands) {
+            errorFree &= operand.tryRemoveNulls(trueRows);
         }
-        return undecidedCount;
+        for (int i = 0; i < undecidedCount; i++) {
+            Vector exact = exactBuffer.get();
+            int row = rowBuffer.get()[i];
+            errorFree &= exact.getMark(i) <= Vector.NULL;
+            trueRows.getWords()[row >> 6] |= exact.getMark(i) == Vector.PRESENT ? exact.getWords()[i] << row : 0;
+        }
+        borrower.returnBuffers();
+        return errorFree;
     }
 
-    private void computeExactly(int[] rows, int count, Vector result) {
-        if (exactEvaluator == null) {
-            exactEvaluator = new SubsetEvaluator(scope, comparison);
+    /**
+     * Selects the rows that are TRUE unless an operand is marked. Lists the undecided rows in {@code rowBuffer}, computes them in
+     * {@code exactBuffer}, and returns their count.
+     */
+    private int decideRows(RowMask trueRows) {
+        int rowCount = scope.getRowCount();
+        operands.forEach(Operand::beginBatch);
+        RowMask undecidedRows = undecidedBuffer.get();
+        undecidedRows.selectAll(rowCount);
+        trueRows.selectAll(rowCount);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += ValueIntervals.CAPACITY) {
+            int count = Math.min(ValueIntervals.CAPACITY, rowCount - firstRow);
+            ValueIntervals lesser = lesserSide.estimateRows(firstRow, count);
+            lesser.combine(ValueIntervals.Operation.COMPARE, greaterSide.estimateRows(firstRow, count));
+            for (int index = 0; index < RowMask.countWords(count); index++) {
+                trueRows.getWords()[firstRow / Long.SIZE + index] &= lesser.lessRows[index] & lesser.decidedRows[index];
+                undecidedRows.getWords()[firstRow / Long.SIZE + index] &= ~lesser.decidedRows[index];
+            }
         }
-        Vector exact = exactBuffer.get();
-        exactEvaluator.computeRows(rows, count, exact);
-        for (int i = 0; i < count; i++) {
-            result.getWords()[rows[i]] = exact.getWords()[i];
-            result.setMark(rows[i], exact.getMark(i));
+        int undecidedCount = undecidedRows.listRows(rowBuffer.get());
+        if (undecidedCount > 0) {
+            if (exactEvaluator == null) {
+                exactEvaluator = new SubsetEvaluator(scope, comparison);
+            }
+            exactEvaluator.computeRows(rowBuffer.get(), undecidedCount, exactBuffer.get());
         }
+        return undecidedCount;
     }
 
     private Estimator createEstimator(Expression expression) {
@@ -133,7 +159,12 @@ final class EstimatedComparison implements ColumnReader {
             avoidsSlowEvaluation |= !Fusion.isFusible(call);
             List<Estimator> arguments =
                     call.arguments().stream().map(this::createEstimator).toList();
-            return (firstRow, count) -> estimateCall(call, arguments, firstRow, count);
+            ValueIntervals.Rounding rounding = ValueIntervals.Rounding.ofType(call.type());
+            return (firstRow, count) -> {
+                ValueIntervals result = estimateCall(call.function(), arguments, firstRow, count);
+                result.applyRounding(rounding);
+                return result;
+            };
         }
         Supplier<ValueIntervals> buffer = borrower.bindBuffer(ValueIntervals.class, ValueIntervals::new);
         if (expression instanceof Literal literal && literal.toValue() instanceof Number number) {
@@ -143,25 +174,29 @@ final class EstimatedComparison implements ColumnReader {
                 return buffer.get();
             };
         }
-        ColumnReader column = scope.bind(expression);
+        ScopeColumn column = scope.bindColumn(expression);
         avoidsSlowEvaluation |= column.canEstimate();
         operands.add(new Operand(column, buffer));
         return operands.getLast();
     }
 
-    private static ValueIntervals estimateCall(Call call, List<Estimator> arguments, int firstRow, int count) {
+    private static ValueIntervals estimateCall(
+            ScalarFunction function, List<Estimator> arguments, int firstRow, int count) {
         ValueIntervals result = arguments.getFirst().estimateRows(firstRow, count);
-        switch (call.function()) {
-            case ADD -> result.add(arguments.getLast().estimateRows(firstRow, count), 1);
-            case SUBTRACT -> result.add(arguments.getLast().estimateRows(firstRow, count), -1);
-            case MULTIPLY -> result.multiply(arguments.getLast().estimateRows(firstRow, count));
-            case DIVIDE -> result.divide(arguments.getLast().estimateRows(firstRow, count));
+        ValueIntervals other = arguments.size() > 1 ? arguments.getLast().estimateRows(firstRow, count) : result;
+        switch (function) {
+            case ADD -> result.combine(ValueIntervals.Operation.ADD, other);
+            case SUBTRACT -> {
+                other.negate();
+                result.combine(ValueIntervals.Operation.ADD, other);
+            }
+            case MULTIPLY -> result = result.multiply(other);
+            case DIVIDE -> result.divide(other);
             case ABS -> result.takeMagnitudes();
-            case SQRT -> result.takeSquareRoots();
+            case SQRT -> result.combine(ValueIntervals.Operation.SQUARE_ROOT, other);
             case CAST -> {}
-            default -> throw new IllegalArgumentException(call.function() + " has no interval arithmetic");
+            default -> throw new IllegalArgumentException(function + " has no interval arithmetic");
         }
-        result.roundToType(call.type());
         return result;
     }
 
@@ -171,21 +206,33 @@ final class EstimatedComparison implements ColumnReader {
 
     /** A subexpression that the scope supplies, as estimates if it has them. */
     private final class Operand implements Estimator {
-        private final ColumnReader column;
+        private final ScopeColumn column;
         private final Supplier<ValueIntervals> buffer;
         private @Nullable Estimates estimates;
 
-        Operand(ColumnReader column, Supplier<ValueIntervals> buffer) {
+        Operand(ScopeColumn column, Supplier<ValueIntervals> buffer) {
             this.column = column;
             this.buffer = buffer;
         }
 
-        /** All the functions are strict, so a decided row of {@code result} has the largest mark of the operands. */
-        void beginBatch(Vector result) {
+        void beginBatch() {
             estimates = column.readEstimates();
+        }
+
+        /** All the functions are strict, so a decided row of {@code result} has the largest mark of the operands. */
+        void mergeMarks(Vector result) {
             if (estimates == null) {
                 VectorRows.mergeMarks(new Vector[] {column.read()}, scope.getRowCount(), result);
             }
+        }
+
+        /** Returns false if the operand has an error. */
+        boolean tryRemoveNulls(RowMask rows) {
+            if (estimates != null) {
+                return true;
+            }
+            MaskKernels.keepMark(column.read(), Vector.PRESENT, rows);
+            return !column.hasErrors();
         }
 
         @Override

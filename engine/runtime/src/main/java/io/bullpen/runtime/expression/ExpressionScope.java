@@ -19,6 +19,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private final List<BufferPool.Borrower> activeBorrowers = new ArrayList<>();
     private final Map<Expression, ScopeColumn> columns = new HashMap<>();
     private final Map<Object, Object> sharedObjects = new HashMap<>();
-    private final Map<GroupKey, PredicateGroup> openGroups = new HashMap<>();
+    private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
     private FilteredRows origin;
     private BatchConsumer[] consumers = {};
     private long batchNumber;
@@ -47,8 +48,6 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         DISTINCT_STRINGS,
         ESTIMATES
     }
-
-    private record GroupKey(Class<? extends PredicateGroup> groupClass, Expression operand) {}
 
     /** Creates a scope in which {@code source} resolves the columns. */
     public ExpressionScope(InputBinder source) {
@@ -146,31 +145,14 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     /** Returns a filter that keeps the rows for which {@code predicate} is TRUE, and reports its errors. */
     public RowFilter bindPredicate(Expression predicate, RowErrorListener errorListener) {
         RowFilter filter = new ColumnFilter(this, predicate, /* predicate= */ true, errorListener);
-        ColumnReference column = findOnlyStringColumn(predicate);
-        if (column != null) {
-            return findOpenGroup(
-                            new GroupKey(StringPredicates.class, column),
-                            () -> new StringPredicates(this, bindDistinctStrings(column)))
-                    .bindPredicate(predicate, filter);
-        }
-        if (predicate instanceof Call call && MembershipPredicates.supportsPredicate(call)) {
-            Expression operand = call.arguments().getFirst();
-            return findOpenGroup(
-                            new GroupKey(MembershipPredicates.class, operand),
-                            () -> new MembershipPredicates(this, operand))
-                    .bindPredicate(predicate, filter);
+        Optional<SharedPredicate> shared = share(
+                List.of(SharedPredicate.class, predicate),
+                () -> Optional.ofNullable(bindMaskTest(predicate)).map(test -> new SharedPredicate(this, test)));
+        if (shared.isPresent()) {
+            return shared.get().bindFilter(filter);
         }
         List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
-        if (conjuncts.size() > 1) {
-            return new ConjunctionFilter(this, conjuncts, filter);
-        }
-        ThresholdPredicates.Threshold threshold = ThresholdPredicates.matchPredicate(predicate);
-        return threshold == null
-                ? filter
-                : findOpenGroup(
-                                new GroupKey(ThresholdPredicates.class, threshold.operand()),
-                                () -> new ThresholdPredicates(this, threshold.operand()))
-                        .bindPredicate(predicate, filter);
+        return conjuncts.size() > 1 ? new ConjunctionFilter(this, conjuncts, filter) : filter;
     }
 
     /** Returns a filter that removes and reports the rows in which {@code expression} is an error. */
@@ -243,8 +225,22 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         return column;
     }
 
-    private PredicateGroup findOpenGroup(GroupKey key, Supplier<PredicateGroup> factory) {
-        return openGroups.compute(key, (_, group) -> group == null || group.isFull() ? factory.get() : group);
+    private @Nullable MaskTest bindMaskTest(Expression predicate) {
+        ColumnReference column = findOnlyStringColumn(predicate);
+        if (column != null) {
+            return findOpenGroup(column, () -> new StringPredicates(this, column, bindDistinctStrings(column)))
+                    .bindPredicate(predicate);
+        }
+        if (predicate instanceof Call call && MembershipPredicates.supportsPredicate(call)) {
+            Expression operand = call.arguments().getFirst();
+            return findOpenGroup(operand, () -> new MembershipPredicates(this, operand))
+                    .bindPredicate(predicate);
+        }
+        return ThresholdTest.bindPredicate(this, predicate);
+    }
+
+    private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {
+        return openGroups.compute(operand, (_, group) -> group == null || group.isFull() ? factory.get() : group);
     }
 
     private DistinctStrings bindDistinctStrings(ColumnReference column) {

@@ -76,7 +76,7 @@ final class FilteredRows implements Origin {
         } else {
             mask.copyFrom(input.readMask(), scope.getRowCount());
         }
-        for (int i = 0; i < filters.size() && mask.countRows() > 0; i++) {
+        for (int i = 0; i < filters.size() && !mask.isEmpty(); i++) {
             filters.get(i).filterRows(mask);
         }
         batchNumber = scope.getBatchNumber();

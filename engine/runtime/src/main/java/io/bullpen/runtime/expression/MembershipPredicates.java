@@ -5,26 +5,21 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
-import io.bullpen.runtime.Runs;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 
 /** Tests of one integer expression against constants, by {@code =} or {@code IN}. One hash lookup finds a value's signature. */
 final class MembershipPredicates extends PredicateGroup {
-    /** With fewer predicates, their own loops cost less than the lookup and the transposition. */
+    /** With fewer predicates, their own loops cost less than the lookup. */
     private static final int MIN_PREDICATE_COUNT = 5;
-
-    private final ScopeColumn operand;
 
     /** Most lookups find no entry, which takes one probe in a sparse table. */
     private final Long2LongOpenHashMap signaturesByValue =
             new Long2LongOpenHashMap(Hash.DEFAULT_INITIAL_SIZE, Hash.VERY_FAST_LOAD_FACTOR / 4);
 
     MembershipPredicates(ExpressionScope scope, Expression operand) {
-        super(scope);
-        this.operand = scope.bindColumn(operand);
+        super(scope, operand);
     }
 
     /** Returns true if {@code call} can be in the group of its first argument. */
@@ -48,21 +43,19 @@ final class MembershipPredicates extends PredicateGroup {
     }
 
     @Override
-    boolean tryBeginBatch() {
-        return getPredicateCount() >= MIN_PREDICATE_COUNT && !operand.hasErrors();
+    boolean tryComputeSignatures() {
+        if (getPredicateCount() < MIN_PREDICATE_COUNT || operand.hasErrors()) {
+            return false;
+        }
+        lookUpBatch();
+        return true;
     }
 
     @Override
-    void computeSignatures(int firstRow, int count, long[] signatures) {
-        Vector values = operand.read();
+    void lookUpSignatures(Vector values, int start, int end, long[] signatures) {
         long[] words = values.getWords();
-        if (Runs.findRunEnd(words, firstRow, firstRow + count) == firstRow + count) {
-            Arrays.fill(signatures, 0, count, signaturesByValue.get(words[firstRow]));
-        } else {
-            for (int i = 0; i < count; i++) {
-                signatures[i] = signaturesByValue.get(words[firstRow + i]);
-            }
+        for (int row = start; row < end; row++) {
+            signatures[row] = signaturesByValue.get(words[row]) & ((values.getMark(row) - 1) >> 31);
         }
-        clearMarkedRows(values, firstRow, count, signatures);
     }
 }

@@ -113,15 +113,23 @@ final class ScopeColumn implements ColumnReader {
 
     /** Returns the mask of the TRUE rows. A column that was computed only for it is returned while it is in the cache. */
     long[] readTrueRows() {
-        if (maskBatchNumber != scope.getBatchNumber()) {
-            boolean hasOtherReaders = columnBatchNumber == scope.getBatchNumber();
+        if (maskBatchNumber == scope.getBatchNumber()) {
+            return maskBuffer.get().getWords();
+        }
+        boolean hasOtherReaders = columnBatchNumber == scope.getBatchNumber();
+        if (!hasOtherReaders
+                && source instanceof EstimatedComparison estimated
+                && estimated.trySelectTrue(maskBuffer.get())) {
+            hasErrors = false;
+            errorBatchNumber = scope.getBatchNumber();
+        } else {
             maskBuffer.get().selectTrue(read(), scope.getRowCount());
-            maskBatchNumber = scope.getBatchNumber();
             if (!hasErrors() && !hasOtherReaders) {
                 columnBatchNumber = -1;
                 borrower.returnBuffers();
             }
         }
+        maskBatchNumber = scope.getBatchNumber();
         return maskBuffer.get().getWords();
     }
 

@@ -1,118 +1,275 @@
 package io.bullpen.runtime.expression;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.MaskKernels;
+import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
- * An interval around the exact value of each row of a chunk. Every loop has no branch, so the JIT compiler vectorizes
- * it. A center or radius of NaN means that nothing is known of the row, and every operation preserves that.
+ * An interval around the exact value of each row of a chunk. A center or radius of NaN means that nothing is known of the row, and
+ * every operation preserves that.
+ *
+ * <p>Constant factors, rounding and overflow checks cost no pass over the rows. They change a few numbers that the next pass applies:
+ *
+ * <pre>
+ * center = factor * (centers[i] with its bits ANDed with centerBits)
+ * radius = |factor| * radii[i] + relativeError * |center| + absoluteError, or NaN unless |center| + radius &lt; limit
+ * </pre>
  */
 final class ValueIntervals {
     /** The operands of an expression fit the L1 cache. */
     static final int CAPACITY = 512;
 
-    /** Covers the rounding errors of one operation, in its center and in its radius. */
+    private static final VectorSpecies<Double> DOUBLES = LONGS.withLanes(double.class);
+    private static final double[] ZEROS = new double[CAPACITY];
+    private static final double[] ONES =
+            DoubleStream.generate(() -> 1).limit(CAPACITY).toArray();
+
+    /** Covers the rounding errors of one operation in its center. */
     private static final double ROUNDING_ERROR = 0x1p-48;
 
     /** Covers an underflow. Its square is not subnormal, which would be slow. */
     private static final double DOUBLE_UNIT = 1e-140;
 
-    final double[] centers = new double[CAPACITY];
-    final double[] radii = new double[CAPACITY];
+    /** Between its reciprocal and this, a factor loses no precision. */
+    private static final double MAX_FACTOR = 1e100;
+
+    private final double[] ownCenters = new double[CAPACITY];
+    private final double[] ownRadii = new double[CAPACITY];
+
+    /** The results of {@link Operation#COMPARE}, in the layout of {@link RowMask}. */
+    final long[] lessRows = new long[CAPACITY / Long.SIZE];
+
+    final long[] decidedRows = new long[CAPACITY / Long.SIZE];
+
+    private double[] centers = ownCenters;
+    private int firstCenter;
+    private double[] radii = ZEROS;
+    private long centerBits;
+    private double factor;
+    private double relativeError;
+    private double absoluteError;
+    private double limit;
+    private boolean constant;
     private int count;
+
+    enum Operation {
+        ADD,
+        MULTIPLY,
+        DIVIDE,
+        /** Ignores the other operand. */
+        SQUARE_ROOT,
+        /** Finds the rows in which this is less than the other operand, and those in which that comparison is certain. */
+        COMPARE
+    }
+
+    /** How the result of a call is rounded and where it overflows. */
+    record Rounding(double unit, double limit) {
+        static Rounding ofType(SqlType type) {
+            if (type.kind() == TypeKind.DOUBLE) {
+                return new Rounding(DOUBLE_UNIT, Double.MAX_VALUE / 2);
+            }
+            double unit = 1 / Decimals.toDoublePowerOfTen(type.scale());
+            return new Rounding(unit, MagnitudeBounds.getLimit(type) * unit / 2);
+        }
+    }
 
     /** Sets the intervals of {@code rowCount} rows from {@code firstRow}. Those of marked rows are arbitrary. */
     void loadColumn(Vector column, int firstRow, int rowCount) {
-        count = rowCount;
-        long[] words = column.getWords();
-        double unit = 1 / Decimals.toDoublePowerOfTen(column.getType().scale());
+        reset(ownCenters, rowCount);
+        factor = 1 / Decimals.toDoublePowerOfTen(column.getType().scale());
+        long[] words = MaskKernels.padWords(column.getWords(), firstRow + rowCount);
         if (column.getType().kind() == TypeKind.DOUBLE) {
-            for (int i = 0; i < rowCount; i++) {
-                centers[i] = Double.longBitsToDouble(words[firstRow + i]);
-            }
+            copyDoubles(words, firstRow);
         } else if (column.isWide()) {
             for (int i = 0; i < rowCount; i++) {
-                centers[i] = Decimals.estimateUnscaled(column.getHighWord(firstRow + i), words[firstRow + i]) * unit;
+                ownCenters[i] = Decimals.estimateUnscaled(column.getHighWord(firstRow + i), words[firstRow + i]);
             }
         } else {
-            for (int i = 0; i < rowCount; i++) {
-                centers[i] = (double) words[firstRow + i] * unit;
-            }
+            convertIntegers(words, firstRow);
         }
-        setRadii(ROUNDING_ERROR, 0);
     }
 
     void loadEstimates(Estimates estimates, int firstRow, int rowCount) {
-        count = rowCount;
-        System.arraycopy(estimates.values(), firstRow, centers, 0, rowCount);
-        setRadii(estimates.relativeError(), estimates.absoluteError());
+        reset(estimates.values(), rowCount);
+        relativeError += estimates.relativeError();
+        absoluteError = estimates.absoluteError();
+        if (firstRow + CAPACITY <= centers.length) {
+            firstCenter = firstRow;
+        } else {
+            System.arraycopy(centers, firstRow, ownCenters, 0, rowCount);
+            centers = ownCenters;
+        }
     }
 
     void loadConstant(double value, int rowCount) {
-        count = rowCount;
-        Arrays.fill(centers, 0, rowCount, value);
-        Arrays.fill(radii, 0, rowCount, Math.abs(value) * ROUNDING_ERROR);
+        reset(ONES, rowCount);
+        factor = value;
+        constant = true;
     }
 
-    /** Adds {@code other} times {@code sign}, which is 1 or -1. */
-    void add(ValueIntervals other, double sign) {
-        for (int i = 0; i < count; i++) {
-            centers[i] += sign * other.centers[i];
-            radii[i] += other.radii[i];
-        }
-    }
-
-    void multiply(ValueIntervals other) {
-        for (int i = 0; i < count; i++) {
-            radii[i] = radii[i] * (Math.abs(other.centers[i]) + other.radii[i]) + Math.abs(centers[i]) * other.radii[i];
-            centers[i] *= other.centers[i];
-        }
-    }
-
-    /** The radius is infinite or NaN where the divisor may be 0. */
-    void divide(ValueIntervals other) {
-        for (int i = 0; i < count; i++) {
-            centers[i] /= other.centers[i];
-        }
-        for (int i = 0; i < count; i++) {
-            double smallestDivisor = Math.max(Math.abs(other.centers[i]) - other.radii[i], 0);
-            radii[i] = (radii[i] + Math.abs(centers[i]) * other.radii[i]) / smallestDivisor;
-        }
+    void negate() {
+        factor = -factor;
     }
 
     void takeMagnitudes() {
-        for (int i = 0; i < count; i++) {
-            centers[i] = Math.abs(centers[i]);
+        factor = Math.abs(factor);
+        centerBits = Long.MAX_VALUE;
+    }
+
+    /** Returns the product, which is one of the operands. */
+    ValueIntervals multiply(ValueIntervals other) {
+        if (constant && other.tryScale(factor)) {
+            return other;
+        }
+        if (!other.constant || !tryScale(other.factor)) {
+            combine(Operation.MULTIPLY, other);
+        }
+        return this;
+    }
+
+    void divide(ValueIntervals other) {
+        if (!other.constant || !tryScale(1 / other.factor)) {
+            combine(Operation.DIVIDE, other);
         }
     }
 
-    void takeSquareRoots() {
-        for (int i = 0; i < count; i++) {
-            radii[i] /= Math.sqrt(centers[i] - radii[i]);
-            centers[i] = Math.sqrt(centers[i]);
+    /** Widens the intervals to include the rounded values, and voids those that may overflow. */
+    void applyRounding(Rounding rounding) {
+        relativeError += ROUNDING_ERROR;
+        absoluteError += rounding.unit();
+        limit = Math.min(limit, rounding.limit());
+        constant = false;
+    }
+
+    /** One loop has all operations, because a method that loaded an operand would have to return vectors. */
+    void combine(Operation operation, ValueIntervals other) {
+        Arrays.fill(lessRows, 0);
+        Arrays.fill(decidedRows, 0);
+        DoubleVector unknown = DoubleVector.broadcast(DOUBLES, Double.NaN);
+        for (int i = 0; i < count; i += DOUBLES.length()) {
+            DoubleVector left = DoubleVector.fromArray(DOUBLES, centers, firstCenter + i)
+                    .viewAsIntegralLanes()
+                    .and(centerBits)
+                    .viewAsFloatingLanes()
+                    .mul(factor);
+            DoubleVector leftRadius = DoubleVector.fromArray(DOUBLES, radii, i)
+                    .mul(Math.abs(factor))
+                    .add(left.abs().mul(relativeError))
+                    .add(absoluteError);
+            leftRadius = unknown.blend(leftRadius, left.abs().add(leftRadius).lt(limit));
+            DoubleVector right = DoubleVector.fromArray(DOUBLES, other.centers, other.firstCenter + i)
+                    .viewAsIntegralLanes()
+                    .and(other.centerBits)
+                    .viewAsFloatingLanes()
+                    .mul(other.factor);
+            DoubleVector rightRadius = DoubleVector.fromArray(DOUBLES, other.radii, i)
+                    .mul(Math.abs(other.factor))
+                    .add(right.abs().mul(other.relativeError))
+                    .add(other.absoluteError);
+            rightRadius =
+                    unknown.blend(rightRadius, right.abs().add(rightRadius).lt(other.limit));
+            switch (operation) {
+                case COMPARE -> {
+                    // The factor covers the rounding errors of all radii. NaN fails the comparison.
+                    DoubleVector radius = leftRadius.add(rightRadius).mul(1.01);
+                    decidedRows[i >> 6] |= radius.lt(left.sub(right).abs()).toLong() << i;
+                    lessRows[i >> 6] |= left.lt(right).toLong() << i;
+                }
+                case ADD -> {
+                    left.add(right).intoArray(ownCenters, i);
+                    leftRadius.add(rightRadius).intoArray(ownRadii, i);
+                }
+                case MULTIPLY -> {
+                    left.mul(right).intoArray(ownCenters, i);
+                    leftRadius
+                            .mul(right.abs().add(rightRadius))
+                            .add(left.abs().mul(rightRadius))
+                            .intoArray(ownRadii, i);
+                }
+                case DIVIDE -> {
+                    // The exact divisor has at least three quarters of the magnitude of its center.
+                    DoubleVector inverse = DoubleVector.broadcast(DOUBLES, 1.0).div(right);
+                    DoubleVector quotient = left.mul(inverse);
+                    DoubleVector radius = quotient.abs()
+                            .mul(rightRadius)
+                            .add(leftRadius)
+                            .mul(inverse.abs())
+                            .mul(1.5);
+                    quotient.intoArray(ownCenters, i);
+                    unknown.blend(radius, rightRadius.mul(4).lt(right.abs())).intoArray(ownRadii, i);
+                }
+                case SQUARE_ROOT -> {
+                    DoubleVector root = left.sqrt();
+                    root.intoArray(ownCenters, i);
+                    unknown.blend(leftRadius.div(root), leftRadius.mul(4).lt(left))
+                            .intoArray(ownRadii, i);
+                }
+            }
+        }
+        reset(ownCenters, count);
+        radii = ownRadii;
+    }
+
+    private void reset(double[] newCenters, int rowCount) {
+        centers = newCenters;
+        firstCenter = 0;
+        radii = ZEROS;
+        centerBits = -1;
+        factor = 1;
+        relativeError = ROUNDING_ERROR;
+        absoluteError = 0;
+        limit = Double.POSITIVE_INFINITY;
+        constant = false;
+        count = rowCount;
+    }
+
+    /** The rounding that follows covers the error of {@code multiplier}. */
+    private boolean tryScale(double multiplier) {
+        double magnitude = Math.abs(multiplier);
+        if (!isModerate(magnitude) || !isModerate(Math.abs(factor) * magnitude)) {
+            return false;
+        }
+        factor *= multiplier;
+        absoluteError *= magnitude;
+        limit *= magnitude;
+        return true;
+    }
+
+    private static boolean isModerate(double magnitude) {
+        return magnitude < MAX_FACTOR && magnitude > 1 / MAX_FACTOR;
+    }
+
+    private void copyDoubles(long[] words, int firstRow) {
+        for (int i = 0; i < count; i += LONGS.length()) {
+            LongVector.fromArray(LONGS, words, firstRow + i)
+                    .viewAsFloatingLanes()
+                    .intoArray(ownCenters, i);
         }
     }
 
-    /** Widens the intervals to include the values that are rounded to {@code type}, and voids those that may overflow. */
-    void roundToType(SqlType type) {
-        boolean exact = type.kind() != TypeKind.DOUBLE;
-        double unit = exact ? 1 / Decimals.toDoublePowerOfTen(type.scale()) : DOUBLE_UNIT;
-        // A magnitude of half the limit times this factor is infinite, and infinity times 0 is NaN.
-        double overflowFactor = exact ? Double.MAX_VALUE / (MagnitudeBounds.getLimit(type) * unit) * 2 : 2;
-        for (int i = 0; i < count; i++) {
-            double radius = radii[i] + unit;
-            double magnitude = Math.abs(centers[i]) + radius;
-            radii[i] = radius + magnitude * ROUNDING_ERROR + magnitude * overflowFactor * 0;
-        }
-    }
-
-    private void setRadii(double relativeError, double absoluteError) {
-        for (int i = 0; i < count; i++) {
-            radii[i] = Math.abs(centers[i]) * relativeError + absoluteError;
+    /** Only AVX-512 converts longs. So each half becomes the mantissa of a double, with a bias that is subtracted exactly. */
+    private void convertIntegers(long[] words, int firstRow) {
+        long lowBias = Double.doubleToRawLongBits(0x1p52);
+        long highBias = Double.doubleToRawLongBits(0x1p84 + 0x1p63);
+        for (int i = 0; i < count; i += LONGS.length()) {
+            LongVector values = LongVector.fromArray(LONGS, words, firstRow + i);
+            DoubleVector low = values.and(0xFFFF_FFFFL).or(lowBias).viewAsFloatingLanes();
+            DoubleVector high = values.lanewise(VectorOperators.LSHR, Integer.SIZE)
+                    .lanewise(VectorOperators.XOR, highBias)
+                    .viewAsFloatingLanes();
+            high.sub(0x1p84 + 0x1p63 + 0x1p52).add(low).intoArray(ownCenters, i);
         }
     }
 }

@@ -91,11 +91,6 @@ final class WordFunctions {
         return Double.doubleToRawLongBits(Double.longBitsToDouble(left) - Double.longBitsToDouble(right)) >>> 63;
     }
 
-    /** Returns a word that is ordered as the double with the given {@code bits}. */
-    static long toOrderedWord(long bits) {
-        return bits ^ (bits >> 63 >>> 1);
-    }
-
     /** Rounds once, provided that {@code unscaled} has at most 53 bits or {@code powerOfTen} is 1. */
     static long convertToDouble(long unscaled, long powerOfTen) {
         return VectorRows.toWord((double) unscaled / (double) powerOfTen);

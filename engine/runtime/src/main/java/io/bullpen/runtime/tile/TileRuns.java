@@ -4,6 +4,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.state.KeyTable;
@@ -138,16 +139,13 @@ public final class TileRuns {
         Arrays.fill(target.firstRows, 0, wordCount, 0);
         target.firstRows[0] = 1;
         for (Vector column : keyColumns.readVectors()) {
-            if (column.isPlain()) {
-                flagWordChanges(column.getWords(), rowCount, target.firstRows);
-            } else {
-                flagValueChanges(column, rowCount, target.firstRows);
-            }
+            flagChanges(column, rowCount, target.firstRows);
         }
+        target.firstRows[wordCount - 1] &= -1L >>> -rowCount;
         int count = 0;
         for (int word = 0; word < wordCount; word++) {
-            for (long bits = target.firstRows[word]; bits != 0; bits &= bits - 1) {
-                target.starts[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            if (target.firstRows[word] != 0) {
+                count = MaskKernels.listBits(target.firstRows[word], word * Long.SIZE, target.starts, count);
             }
         }
         target.starts[count] = rowCount;
@@ -155,30 +153,26 @@ public final class TileRuns {
         return target;
     }
 
-    /** Sets the bit of each row whose word differs from that of its predecessor. */
-    private static void flagWordChanges(long[] words, int rowCount, long[] flags) {
-        for (int start = 1; start < rowCount; ) {
-            int end = Math.min((start | 63) + 1, rowCount);
-            if (Runs.findRunEnd(words, start - 1, end) < end) {
-                long bits = 0;
-                for (int row = start; row < end; row++) {
-                    long difference = words[row] ^ words[row - 1];
-                    bits |= ((difference | -difference) >>> 63) << row;
-                }
-                flags[start >> 6] |= bits;
-            }
-            start = end;
+    /** Sets the bit of each row whose value differs from that of its predecessor. Rows with the same mark are equal. */
+    private static void flagChanges(Vector column, int rowCount, long[] flags) {
+        long[] words = MaskKernels.padWords(column.getWords(), rowCount);
+        for (int start = 0; start < rowCount; start += Long.SIZE) {
+            int end = Math.min(start + Long.SIZE, rowCount);
+            flags[start / Long.SIZE] |= start > 0 && !column.isWide() && column.arePresent(start - 1, end)
+                    ? MaskKernels.selectChanges(words, start)
+                    : selectValueChanges(column, Math.max(start, 1), end);
         }
     }
 
-    /** Is {@link #flagWordChanges} for a column with marks or high words. Rows with the same mark are equal. */
-    private static void flagValueChanges(Vector column, int rowCount, long[] flags) {
+    private static long selectValueChanges(Vector column, int start, int end) {
         long[] words = column.getWords();
-        for (int row = 1; row < rowCount; row++) {
+        long bits = 0;
+        for (int row = start; row < end; row++) {
             byte mark = column.getMark(row);
             long difference = (words[row] ^ words[row - 1]) | (column.getHighWord(row) ^ column.getHighWord(row - 1));
             difference = (mark == Vector.PRESENT ? difference : 0) | (mark ^ column.getMark(row - 1));
-            flags[row >> 6] |= ((difference | -difference) >>> 63) << row;
+            bits |= ((difference | -difference) >>> 63) << row;
         }
+        return bits;
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.runtime.window;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -12,39 +13,27 @@ import java.util.function.Supplier;
 final class BatchDivider {
     private final BatchScope scope;
     private final ColumnReader timeColumn;
-    private final Supplier<Long2ObjectMap<Division>> divisionsByTime;
-
-    /** The rows before a time and the others, as masks. Their bits beyond the batch are unspecified. */
-    record Division(long[] earlierRows, long[] laterRows) {}
+    private final Supplier<Long2ObjectMap<long[]>> laterRowsByTime;
 
     private BatchDivider(BatchScope scope) {
         this.scope = scope;
         timeColumn = scope.bind(PhysicalOperator.TIME);
-        divisionsByTime = scope.cachePerBatch(Long2ObjectArrayMap::new);
+        laterRowsByTime = scope.cachePerBatch(Long2ObjectArrayMap::new);
     }
 
     static BatchDivider shareIn(BatchScope scope) {
         return scope.share(BatchDivider.class, () -> new BatchDivider(scope));
     }
 
-    /** Requires that no row's distance from {@code timeNanos} exceeds a long. */
-    Division divideAt(long timeNanos) {
-        return divisionsByTime.get().computeIfAbsent(timeNanos, this::computeDivision);
+    /** Returns the mask of the rows at or after {@code timeNanos}, which exceeds the lowest long. */
+    long[] selectRowsFrom(long timeNanos) {
+        return laterRowsByTime.get().computeIfAbsent(timeNanos, this::computeMask);
     }
 
-    private Division computeDivision(long timeNanos) {
-        long[] times = timeColumn.read().getWords();
-        long[] earlierRows = new long[RowMask.countWords(scope.getRowCount())];
-        long[] laterRows = new long[earlierRows.length];
-        for (int index = 0; index < earlierRows.length; index++) {
-            int end = Math.min((index + 1) * Long.SIZE, scope.getRowCount());
-            long bits = 0;
-            for (int row = index * Long.SIZE; row < end; row++) {
-                bits |= ((times[row] - timeNanos) >>> 63) << row;
-            }
-            earlierRows[index] = bits;
-            laterRows[index] = ~bits;
-        }
-        return new Division(earlierRows, laterRows);
+    private long[] computeMask(long timeNanos) {
+        var rows = new RowMask();
+        rows.selectAll(scope.getRowCount());
+        MaskKernels.keepGreater(timeColumn.read().getWords(), timeNanos - 1, /* expected= */ true, rows);
+        return rows.getWords();
     }
 }

@@ -2,21 +2,18 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchScope;
-import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.tile.TileRuns;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** The key IDs of a whole batch, which are looked up once for the panes behind all of its filters. */
+/** The keys of a whole batch and their long runs, which are found once for the panes behind all of its filters. */
 final class BatchKeys {
     /** A pane that selects fewer rows than one in this many evaluates its arguments for those rows alone. */
     private static final int MAX_ROWS_PER_SELECTED_ROW = 32;
 
     private final BatchScope scope;
-    private final BoundColumns columns;
-    private final Supplier<int[]> idBuffer;
-    private final Supplier<IdRuns> runs;
+    private final TileRuns runs;
+    private final Supplier<LongRuns> longRuns;
     private final Supplier<Lookup> currentLookup;
     private Lookup latestLookup = new Lookup(false);
 
@@ -25,7 +22,6 @@ final class BatchKeys {
         private final boolean previousBatchDense;
         private boolean dense;
         private long requestedRowCount;
-        private @Nullable KeyTable table;
 
         Lookup(boolean previousBatchDense) {
             this.previousBatchDense = previousBatchDense;
@@ -34,11 +30,10 @@ final class BatchKeys {
 
     private BatchKeys(BatchScope scope, List<Expression> keys) {
         this.scope = scope;
-        columns = new BoundColumns(keys, scope);
-        idBuffer = scope.getBorrower().bindIndexArray();
-        Supplier<IdRuns> runBuffer = scope.getBorrower().bindBuffer(IdRuns.class, IdRuns::new);
-        runs = scope.cachePerBatch(() -> {
-            runBuffer.get().findRuns(idBuffer.get(), scope.getRowCount());
+        runs = TileRuns.shareIn(scope, keys);
+        Supplier<LongRuns> runBuffer = scope.getBorrower().bindBuffer(LongRuns.class, LongRuns::new);
+        longRuns = scope.cachePerBatch(() -> {
+            runBuffer.get().findRuns(runs);
             return runBuffer.get();
         });
         currentLookup = scope.cachePerBatch(() -> {
@@ -63,18 +58,11 @@ final class BatchKeys {
                 && rowCount * MAX_ROWS_PER_SELECTED_ROW >= scope.getRowCount();
     }
 
-    /** Returns the ID of each row's key in {@code table}. */
-    int[] readKeyIds(KeyTable table) {
-        Lookup lookup = currentLookup.get();
-        if (!table.equals(lookup.table)) {
-            table.internKeys(columns.readVectors(), scope.getRowCount(), idBuffer.get());
-            lookup.table = table;
-        }
-        return idBuffer.get();
+    TileRuns getRuns() {
+        return runs;
     }
 
-    /** Returns the runs of {@link #readKeyIds}, which must have been called in this batch. */
-    IdRuns readRuns() {
-        return runs.get();
+    LongRuns readLongRuns() {
+        return longRuns.get();
     }
 }

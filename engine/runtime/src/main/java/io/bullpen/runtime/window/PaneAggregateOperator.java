@@ -1,6 +1,7 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.data.Position;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
@@ -8,7 +9,7 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
-import java.util.function.Function;
+import java.util.List;
 
 /** Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. */
 public final class PaneAggregateOperator extends PaneOperator {
@@ -21,13 +22,18 @@ public final class PaneAggregateOperator extends PaneOperator {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
         TimeGrid grid = new TimeGrid(plan.paneNanos(), 0, null);
         super(new PaneTable(grid, keys, aggregates), plan.keys(), downstream);
-        Function<InputBinder, AggregateTable.Input> inputs =
-                plan.combining() ? aggregates::bindPartials : aggregates::bindValues;
         Origin origin = binder.getOrigin();
-        selectedRows =
-                new SelectionGrouper(table, listExpressions(plan.keys()), origin, inputs.apply(origin.getScope()));
-        copiedRows = new RowGrouper(table, listExpressions(plan.keys()), binder, inputs.apply(binder));
-
+        List<Expression> keyExpressions = listExpressions(plan.keys());
+        selectedRows = new SelectionGrouper(
+                table,
+                keyExpressions,
+                origin,
+                plan.combining() ? aggregates.bindPartials(origin.getScope()) : aggregates.bindRuns(origin.getScope()));
+        copiedRows = new RowGrouper(
+                table,
+                keyExpressions,
+                binder,
+                plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder));
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 

@@ -9,30 +9,31 @@ import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
-import io.bullpen.runtime.window.aggregate.GroupedRuns;
+import io.bullpen.runtime.window.aggregate.MaskedRuns;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Is a {@link RowGrouper} for the rows that an {@link Origin} selects, without copying them. The panes behind all filters
- * share the batch's arguments, its key IDs, their runs, and its division at a pane boundary.
+ * share the batch's arguments, its key IDs, their runs, and its division at a pane boundary. Long runs are reduced under the
+ * mask, and only the other rows are listed.
  */
 final class SelectionGrouper {
-    /** The end of a run costs a mispredicted branch, which is about what its loop saves on this many rows. */
-    private static final int MIN_MEAN_RUN_LENGTH = 6;
+    /** The rows of a step with more panes are assigned one by one, because each pane needs a pass over the long runs. */
+    private static final int MAX_DIVIDED_PANE_COUNT = 4;
 
     private final PaneTable table;
     private final Origin selection;
     private final AggregateTable.Input input;
+    private final AggregateTable.@Nullable RunInput runInput;
     private final BatchKeys keys;
     private final ColumnReader timeColumn;
     private final BatchDivider divider;
-
     private final BufferPool.Borrower borrower;
     private final Supplier<RowMask> maskBuffer;
+    private final Supplier<MaskedRuns> runBuffer;
     private final Supplier<int[]> rowBuffer;
-    private final Supplier<int[]> runStartBuffer;
-    private final Supplier<int[]> firstRowBuffer;
     private final Supplier<int[]> groupBuffer;
 
     /** {@code input} is bound on the scope of {@code selection}. */
@@ -40,16 +41,15 @@ final class SelectionGrouper {
         this.table = table;
         this.selection = selection;
         this.input = input;
+        runInput = input instanceof AggregateTable.RunInput values ? values : null;
         BatchScope scope = selection.getScope();
         keys = BatchKeys.shareIn(scope, keyExpressions);
         timeColumn = scope.bind(PhysicalOperator.TIME);
         divider = BatchDivider.shareIn(scope);
-
         borrower = scope.getPool().createBorrower();
         maskBuffer = borrower.bindBuffer(RowMask.class, RowMask::new);
+        runBuffer = borrower.bindBuffer(MaskedRuns.class, MaskedRuns::new);
         rowBuffer = borrower.bindIndexArray();
-        runStartBuffer = borrower.bindIndexArray();
-        firstRowBuffer = borrower.bindIndexArray();
         groupBuffer = borrower.bindIndexArray();
     }
 
@@ -59,49 +59,64 @@ final class SelectionGrouper {
             return false;
         }
         long firstIndex = table.getStepFirstPaneIndex();
-        if (table.getStepLastPaneIndex() == firstIndex) {
-            addToPane(firstIndex, selection.readMask(), selection.readRows(), rowCount);
-        } else if (table.getStepLastPaneIndex() == firstIndex + 1) {
-            BatchDivider.Division division = divider.divideAt(table.getGrid().getStartNanos(firstIndex + 1));
-            addIntersection(firstIndex, division.earlierRows());
-            addIntersection(firstIndex + 1, division.laterRows());
+        long boundaryCount = table.getStepLastPaneIndex() - firstIndex;
+        if (Long.compareUnsigned(boundaryCount, MAX_DIVIDED_PANE_COUNT) < 0) {
+            for (int i = 0; i <= boundaryCount; i++) {
+                addToPane(firstIndex + i, selectRowsOfPane(firstIndex + i));
+            }
         } else {
             var batch = new GroupedRows(selection.readRows(), groupBuffer.get(), rowCount);
-            table.assignGroupsByTime(timeColumn.read().getWords(), keys.readKeyIds(table.getKeys()), batch);
+            table.assignGroupsByTime(
+                    timeColumn.read().getWords(), keys.getRuns().readRowKeyIds(table.getKeys()), batch);
             input.addRows(batch);
         }
         borrower.returnBuffers();
         return true;
     }
 
-    private void addIntersection(long paneIndex, long[] paneRows) {
+    /** A step within one pane reads no times. */
+    private RowMask selectRowsOfPane(long paneIndex) {
         RowMask mask = maskBuffer.get();
         mask.copyFrom(selection.readMask(), selection.getScope().getRowCount());
-        mask.intersectWith(paneRows);
-        int count = mask.countRows();
-        if (count > 0) {
-            mask.listRows(rowBuffer.get());
-            addToPane(paneIndex, mask.getWords(), rowBuffer.get(), count);
+        if (paneIndex > table.getStepFirstPaneIndex()) {
+            mask.intersectWith(divider.selectRowsFrom(table.getGrid().getStartNanos(paneIndex)));
+        }
+        if (paneIndex < table.getStepLastPaneIndex()) {
+            mask.removeRows(divider.selectRowsFrom(table.getGrid().getStartNanos(paneIndex + 1)));
+        }
+        return mask;
+    }
+
+    private void addToPane(long paneIndex, RowMask mask) {
+        if (mask.isEmpty()) {
+            return;
+        }
+        Pane pane = table.getOrCreatePane(paneIndex);
+        if (runInput != null) {
+            addLongRuns(pane, mask, runInput);
+        }
+        var batch = new GroupedRows(rowBuffer.get(), groupBuffer.get(), mask.listRows(rowBuffer.get()));
+        if (batch.size() > 0) {
+            table.assignGroups(pane, keys.getRuns().readRowKeyIds(table.getKeys()), batch);
+            input.addRows(batch);
         }
     }
 
-    /** Adds the rows of {@code mask}, which {@code rows} lists. */
-    private void addToPane(long paneIndex, long[] mask, int[] rows, int count) {
-        Pane pane = table.getOrCreatePane(paneIndex);
-        int[] keyIds = keys.readKeyIds(table.getKeys());
-        if (keys.readRuns().getCount() * MIN_MEAN_RUN_LENGTH > count) {
-            var batch = new GroupedRows(rows, groupBuffer.get(), count);
-            table.assignGroups(pane, keyIds, batch);
-            input.addRows(batch);
+    /** Adds the rows of {@code mask} that are in long runs, and removes them from it. */
+    private void addLongRuns(Pane pane, RowMask mask, AggregateTable.RunInput target) {
+        LongRuns longRuns = keys.readLongRuns();
+        int[] runKeyIds = keys.getRuns().readRunKeyIds(table.getKeys());
+        if (longRuns.isEmpty()
+                || (table.getAggregates().dependsOnOrder()
+                        && longRuns.sharesKeysWithShortRuns(keys.getRuns(), runKeyIds))) {
             return;
         }
-        int[] starts = runStartBuffer.get();
-        int runCount = keys.readRuns().selectRuns(mask, count, starts);
-        var firstRows = new GroupedRows(firstRowBuffer.get(), groupBuffer.get(), runCount);
-        for (int run = 0; run < runCount; run++) {
-            firstRows.rows()[run] = rows[starts[run]];
+        MaskedRuns runs = runBuffer.get();
+        runs.selectRows(longRuns.getSegments(), mask.getWords());
+        if (runs.size() > 0) {
+            table.assignGroups(pane, runKeyIds, runs.getGroupedRuns());
+            target.addRuns(runs);
+            mask.removeRows(longRuns.getRows());
         }
-        table.assignGroups(pane, keyIds, firstRows);
-        input.addRuns(new GroupedRuns(rows, starts, firstRows.groups(), runCount));
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.TileColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ interface Accumulator {
     }
 
     default void addValues(Vector[] inputs, GroupedRows batch) {}
+
+    /**
+     * Adds the values of long runs as far as it can without listing them, and returns the rows that must still be added one by one.
+     * {@code runs} skips the rows in which the first input is marked.
+     */
+    default GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        return runs.listRows();
+    }
 
     default void addPartials(Vector[] partials, GroupedRows batch) {
         addValues(partials, batch);

@@ -3,8 +3,10 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.tile.TileColumn;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ public final class AggregateTable {
     private final GroupStore store = new GroupStore();
     private final List<ResultWriter> resultWriters;
     private final List<SharedAccumulator> accumulators;
+    private final boolean dependsOnOrder;
     private final Map<Scope, BatchAdder> mergers = new EnumMap<>(Scope.class);
 
     /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
@@ -35,12 +38,41 @@ public final class AggregateTable {
         calls.stream().sorted(CALL_ORDER).forEach(call -> writers.put(call, accumulatorSet.addCall(call)));
         resultWriters = calls.stream().map(writers::get).toList();
         accumulators = accumulatorSet.getAccumulators();
+        dependsOnOrder =
+                accumulators.stream().anyMatch(shared -> shared.accumulator() instanceof OrderedFirstLastAccumulator);
         store.allocateGroup();
     }
 
     /** Binds the arguments of the calls. */
     public Input bindValues(InputBinder binder) {
         return bindInput(InputKind.VALUES, binder);
+    }
+
+    /** Is {@link #bindValues} for a scope whose batches may have long runs. */
+    public RunInput bindRuns(BatchScope scope) {
+        BatchAdder adder = new BatchAdder(store, InputKind.VALUES, accumulators);
+        BoundColumns columns = new BoundColumns(adder.getColumns(), scope);
+        TileColumn[][] tileColumns = accumulators.stream()
+                .map(shared -> shared.accumulator().getInputs().stream()
+                        .map(input -> TileColumn.shareIn(scope, input))
+                        .toArray(TileColumn[]::new))
+                .toArray(TileColumn[][]::new);
+        return new RunInput() {
+            @Override
+            public void addRows(GroupedRows batch) {
+                adder.addBatch(columns.readVectors(), batch);
+            }
+
+            @Override
+            public void addRuns(MaskedRuns runs) {
+                adder.addRuns(columns.readVectors(), tileColumns, runs);
+            }
+        };
+    }
+
+    /** Returns true if the values of a group must be added in event order. */
+    public boolean dependsOnOrder() {
+        return dependsOnOrder;
     }
 
     /** Binds the partial columns of the calls. */
@@ -150,17 +182,7 @@ public final class AggregateTable {
     private Input bindInput(InputKind kind, InputBinder binder) {
         BatchAdder adder = new BatchAdder(store, kind, accumulators);
         BoundColumns columns = new BoundColumns(adder.getColumns(), binder);
-        return new Input() {
-            @Override
-            public void addRows(GroupedRows batch) {
-                adder.addBatch(columns.readVectors(), batch);
-            }
-
-            @Override
-            public void addRuns(GroupedRuns runs) {
-                adder.addRuns(columns.readVectors(), runs);
-            }
-        };
+        return batch -> adder.addBatch(columns.readVectors(), batch);
     }
 
     private BatchAdder createMerger(Scope scope) {
@@ -177,10 +199,11 @@ public final class AggregateTable {
     public interface Input {
         /** Adds rows of the current batch to their groups. */
         void addRows(GroupedRows batch);
+    }
 
-        default void addRuns(GroupedRuns runs) {
-            addRows(runs.expandToRows());
-        }
+    /** Bound arguments. */
+    public interface RunInput extends Input {
+        void addRuns(MaskedRuns runs);
     }
 
     /** A part of the state of a group. */

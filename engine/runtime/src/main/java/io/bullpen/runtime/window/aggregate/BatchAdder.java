@@ -2,8 +2,8 @@ package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.UpdateLoop.UpdateCall;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -57,42 +57,19 @@ final class BatchAdder {
             store.prefetchGroups(batch.groups(), batch.size());
         }
         for (Pass pass : passes) {
-            pass.rowLoop.addRows(
-                    pass.accumulators,
-                    loopColumns,
-                    store.getWords(),
-                    batch.rows(),
-                    IntArrays.EMPTY_ARRAY,
-                    batch.groups(),
-                    batch.size());
+            pass.addRows(batch);
         }
-        addRemainders(batch);
-    }
-
-    void addRuns(Vector[] vectors, GroupedRuns runs) {
-        prepareLoops(vectors);
-        store.prefetchGroups(runs.groups(), runs.size());
-        int updateCount = 0;
-        for (Pass pass : passes) {
-            pass.runLoop.addRows(
-                    pass.accumulators,
-                    loopColumns,
-                    store.getWords(),
-                    runs.rows(),
-                    runs.starts(),
-                    runs.groups(),
-                    runs.size());
-            updateCount += pass.accumulators.length;
-        }
-        // A word update adds the whole of a value.
-        if (kind != InputKind.VALUES || updateCount < members.length) {
-            addRemainders(runs.expandToRows());
-        }
-    }
-
-    private void addRemainders(GroupedRows batch) {
         for (Member member : members) {
             member.addRemainder(batch);
+        }
+    }
+
+    /** Is {@link #addBatch} for values in long runs. {@code inputs} has those of each accumulator. */
+    void addRuns(Vector[] vectors, TileColumn[][] inputs, MaskedRuns runs) {
+        prepareLoops(vectors);
+        store.prefetchGroups(runs.getGroupedRuns().groups(), runs.size());
+        for (int i = 0; i < members.length; i++) {
+            members[i].addRuns(inputs[i], runs);
         }
     }
 
@@ -121,6 +98,9 @@ final class BatchAdder {
         private @Nullable WordUpdate update;
         private boolean marked;
 
+        /** Applies {@code update} alone, and is created on demand. */
+        private @Nullable Pass ownPass;
+
         Member(SharedAccumulator shared) {
             accumulator = shared.accumulator();
             columnIndexes =
@@ -140,7 +120,25 @@ final class BatchAdder {
                 marked = loopColumns[columnIndexes.getFirst()].canHaveMarks();
             }
             update = accumulator.findWordUpdate(kind);
-            return marked != previouslyMarked || !Objects.equals(update, previousUpdate);
+            boolean changed = marked != previouslyMarked || !Objects.equals(update, previousUpdate);
+            ownPass = changed ? null : ownPass;
+            return changed;
+        }
+
+        void addRuns(TileColumn[] tileColumns, MaskedRuns runs) {
+            runs.includeAllRows();
+            if (tileColumns.length > 0) {
+                runs.skipMarkedRows(tileColumns[0]);
+            }
+            GroupedRows rows = accumulator.reduceRuns(tileColumns, runs);
+            if (rows.size() == 0) {
+                return;
+            }
+            if (update != null) {
+                ownPass = ownPass == null ? new Pass(List.of(this)) : ownPass;
+                ownPass.addRows(rows);
+            }
+            addRemainder(rows);
         }
 
         UpdateCall createCall() {
@@ -159,18 +157,18 @@ final class BatchAdder {
     /** The accumulators that share one loop. */
     private final class Pass {
         private final Accumulator[] accumulators;
-        private final UpdateLoop rowLoop;
-        private final UpdateLoop runLoop;
+        private final UpdateLoop loop;
 
         Pass(List<Member> passMembers) {
             accumulators =
                     passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
             List<UpdateCall> calls =
                     passMembers.stream().map(Member::createCall).toList();
-            rowLoop = UpdateLoopGenerator.getLoop(
-                    new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ false));
-            runLoop = UpdateLoopGenerator.getLoop(
-                    new UpdateLoop.Shape(kind, calls, store.getStride(), /* byRuns= */ true));
+            loop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride()));
+        }
+
+        void addRows(GroupedRows batch) {
+            loop.addRows(accumulators, loopColumns, store.getWords(), batch.rows(), batch.groups(), batch.size());
         }
     }
 }

@@ -4,6 +4,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
@@ -39,6 +40,14 @@ final class CountAccumulator implements Accumulator {
     @Override
     public WordUpdate findWordUpdate(InputKind kind) {
         return kind == InputKind.VALUES ? rowUpdate : countUpdate;
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        for (int run = 0; run < runs.size(); run++) {
+            store.setWord(runs.getGroup(run), offset, getCount(runs.getGroup(run)) + runs.countRows(run));
+        }
+        return GroupedRows.NONE;
     }
 
     long addRow(long count) {

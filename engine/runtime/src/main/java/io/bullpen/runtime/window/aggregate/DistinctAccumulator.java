@@ -8,6 +8,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.runtime.tile.TileColumn;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -69,6 +70,11 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
                 }
             }
         }
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        return runs.listDistinctRows(inputs[0]);
     }
 
     @Override

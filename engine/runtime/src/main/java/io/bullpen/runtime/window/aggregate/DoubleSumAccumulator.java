@@ -7,6 +7,8 @@ import io.bullpen.functions.aggregate.AggregateState;
 import io.bullpen.functions.aggregate.ExactSum;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.Limbs;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
@@ -94,6 +96,31 @@ final class DoubleSumAccumulator implements Accumulator {
 
     double addSumToLow(double high, double low, double otherHigh, double otherLow, int group) {
         return addToLow(addToHigh(high, otherHigh), addToLow(high, low, otherHigh, group), otherLow, group);
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        Limbs limbs = inputs[0].readLimbs();
+        if (limbs.getCount() == 0) {
+            return runs.listRows();
+        }
+        for (int limb = 0; limb < limbs.getCount(); limb++) {
+            double unit = Math.scalb(1.0, limbs.getExponent(limb));
+            for (int run = 0; run < runs.size(); run++) {
+                if (runs.hasRows(run)) {
+                    addValue(runs.getGroup(run), (double) runs.sumWords(run, limbs.getWords(limb)) * unit);
+                }
+            }
+        }
+        return GroupedRows.NONE;
+    }
+
+    private void addValue(int group, double value) {
+        double high = Double.longBitsToDouble(store.getWord(group, offset));
+        double low = Double.longBitsToDouble(store.getWord(group, offset + 1));
+        store.setWord(group, offset, Double.doubleToRawLongBits(addToHigh(high, value)));
+        store.setWord(group, offset + 1, Double.doubleToRawLongBits(addToLow(high, low, value, group)));
+        store.setPresent(presence, group);
     }
 
     @Override

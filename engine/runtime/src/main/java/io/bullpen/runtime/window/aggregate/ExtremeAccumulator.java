@@ -5,6 +5,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 
@@ -23,6 +24,35 @@ final class ExtremeAccumulator extends SelectingAccumulator {
                 (minimum ? "keepMinimum" : "keepMaximum") + (argument.type().kind() == TypeKind.DOUBLE ? "Double" : "");
         return new WordUpdate(
                 value.getOffset(), presence, WordFunction.of(getClass(), methodName, Operand.STATE_0, Operand.INPUT_0));
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        if (argument.type().kind() == TypeKind.VARCHAR) {
+            return runs.listRows();
+        }
+        long[] words = inputs[0].readOrderedWords();
+        if (!value.isSingleWord()) {
+            return runs.listExtremeRows(words, minimum);
+        }
+        for (int run = 0; run < runs.size(); run++) {
+            if (runs.hasRows(run)) {
+                int group = runs.getGroup(run);
+                long stored = convertOrder(store.getWord(group, value.getOffset()));
+                long extreme = runs.findExtreme(run, words, minimum);
+                store.setWord(
+                        group,
+                        value.getOffset(),
+                        convertOrder(minimum ? Math.min(stored, extreme) : Math.max(stored, extreme)));
+                store.setPresent(presence, group);
+            }
+        }
+        return GroupedRows.NONE;
+    }
+
+    /** Converts a stored word to an ordered one, or back. */
+    private long convertOrder(long word) {
+        return argument.type().kind() == TypeKind.DOUBLE ? TileColumn.toOrderedWord(word) : word;
     }
 
     long keepMinimum(long extreme, long word) {

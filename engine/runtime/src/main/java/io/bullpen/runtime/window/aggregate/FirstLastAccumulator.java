@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import java.util.List;
@@ -44,6 +45,11 @@ final class FirstLastAccumulator extends SelectingAccumulator {
                 createSelection(Operand.STATE_0, Operand.INPUT_0),
                 createSelection(Operand.STATE_1, Operand.INPUT_1),
                 createSelection(Operand.STATE_2, Operand.INPUT_2));
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        return runs.listExtremeRows(inputs[1].readOrderedWords(), first);
     }
 
     long keepEarlier(long selected, long word, long selectedTime, long selectedSequence, long time, long sequence) {

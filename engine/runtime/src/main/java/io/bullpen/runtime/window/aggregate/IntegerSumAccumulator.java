@@ -6,6 +6,8 @@ import io.bullpen.data.Vector;
 import io.bullpen.functions.aggregate.AggregateResults;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.Limbs;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -96,6 +98,37 @@ final class IntegerSumAccumulator implements Accumulator {
             upperWords[2 * group + 1] += high < 0 ? -1 : 1;
         }
         return sum;
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        Limbs limbs = inputs[0].readLimbs();
+        for (int run = 0; run < runs.size(); run++) {
+            if (runs.hasRows(run)) {
+                int group = runs.getGroup(run);
+                long low = addWord(store.getWord(group, offset), runs.sumWords(run, limbs.getWords(0)), group);
+                for (int limb = 1; limb < limbs.getCount(); limb++) {
+                    low = addShifted(low, runs.sumWords(run, limbs.getWords(limb)), limbs.getExponent(limb), group);
+                }
+                store.setWord(group, offset, low);
+                store.setPresent(presence, group);
+            }
+        }
+        return GroupedRows.NONE;
+    }
+
+    /** Is {@link #addWord} for {@code word * 2^exponent}. {@code exponent} is from 1 to 127, and not 64. */
+    private long addShifted(long previous, long word, int exponent, int group) {
+        reserveUpperWords();
+        // Java shifts by the distance modulo 64.
+        long lower = word << exponent;
+        long upper = word >> -exponent;
+        if (exponent < Long.SIZE) {
+            return addWide(previous, upper, lower, group);
+        }
+        addToMiddle(group, lower);
+        upperWords[2 * group + 1] += upper + (lower >>> 63);
+        return previous;
     }
 
     @Override

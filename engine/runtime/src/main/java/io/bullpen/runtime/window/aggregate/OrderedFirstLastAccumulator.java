@@ -3,6 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.tile.TileColumn;
 import io.bullpen.runtime.window.aggregate.WordUpdate.Operand;
 import io.bullpen.runtime.window.aggregate.WordUpdate.WordFunction;
 
@@ -24,6 +25,11 @@ final class OrderedFirstLastAccumulator extends SelectingAccumulator {
                         ? WordFunction.of(
                                 getClass(), "keepFirst", Operand.STATE_0, Operand.INPUT_0, Operand.ABSENCE_MASK)
                         : WordFunction.of(getClass(), "keepLast", Operand.INPUT_0));
+    }
+
+    @Override
+    public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
+        return runs.listOuterRows(first);
     }
 
     /** The word of a group without a value is 0. A branch would be mispredicted at each new group. */

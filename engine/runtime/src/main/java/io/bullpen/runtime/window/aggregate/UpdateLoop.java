@@ -4,18 +4,8 @@ import java.util.List;
 
 /** Applies several {@link WordUpdate}s in one pass over a batch. */
 interface UpdateLoop {
-    /**
-     * {@code accumulators} has an element per call. The last four parameters are those of {@link GroupedRuns}, or of {@link
-     * GroupedRows} in a loop that ignores {@code runStarts}.
-     */
-    void addRows(
-            Accumulator[] accumulators,
-            LoopColumn[] columns,
-            long[] state,
-            int[] rows,
-            int[] runStarts,
-            int[] groups,
-            int size);
+    /** {@code accumulators} has an element per call. The last three parameters are those of {@link GroupedRows}. */
+    void addRows(Accumulator[] accumulators, LoopColumn[] columns, long[] state, int[] rows, int[] groups, int size);
 
     /**
      * An update and the indexes of its input columns.
@@ -25,5 +15,5 @@ interface UpdateLoop {
     record UpdateCall(WordUpdate update, List<Integer> columnIndexes, boolean marked) {}
 
     /** Everything that the code of a loop depends on. */
-    record Shape(InputKind kind, List<UpdateCall> calls, int stride, boolean byRuns) {}
+    record Shape(InputKind kind, List<UpdateCall> calls, int stride) {}
 }

@@ -45,8 +45,6 @@ import java.util.stream.IntStream;
  *     state[start] = presence;
  * }
  * }
- *
- * The loop over runs loads a group's words into local variables before a run, and stores them after it.
  */
 final class UpdateLoopGenerator {
     private static final GeneratedClasses<UpdateLoop.Shape, UpdateLoop> LOOPS = new GeneratedClasses<>(
@@ -56,9 +54,8 @@ final class UpdateLoopGenerator {
     private static final int COLUMNS_SLOT = 2;
     private static final int STATE_SLOT = 3;
     private static final int ROWS_SLOT = 4;
-    private static final int RUN_STARTS_SLOT = 5;
-    private static final int GROUPS_SLOT = 6;
-    private static final int SIZE_SLOT = 7;
+    private static final int GROUPS_SLOT = 5;
+    private static final int SIZE_SLOT = 6;
 
     private final CodeBuilder code;
     private final UpdateLoop.Shape shape;
@@ -96,26 +93,15 @@ final class UpdateLoopGenerator {
         int[] accumulatorSlots =
                 IntStream.range(0, shape.calls().size()).map(this::emitLocals).toArray();
         code.iconst_0().istore(indexSlot);
-        emitCountedLoop(indexSlot, SIZE_SLOT, () -> {
-            code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
-            code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
-            presenceWordsByOffset.values().forEach(this::loadFromGroup);
-            if (shape.byRuns()) {
-                emitRun(accumulatorSlots);
-            } else {
-                emitRow(indexSlot, accumulatorSlots);
-            }
-            presenceWordsByOffset.values().forEach(this::storeToGroup);
-        });
-        code.return_();
-    }
-
-    private void emitCountedLoop(int counterSlot, int endSlot, Runnable body) {
         Label next = code.newBoundLabel();
         Label end = code.newLabel();
-        code.iload(counterSlot).iload(endSlot).if_icmpge(end);
-        body.run();
-        code.iinc(counterSlot, 1).goto_(next).labelBinding(end);
+        code.iload(indexSlot).iload(SIZE_SLOT).if_icmpge(end);
+        code.aload(GROUPS_SLOT).iload(indexSlot).iaload().istore(groupSlot);
+        code.iload(groupSlot).loadConstant(shape.stride()).imul().istore(startSlot);
+        presenceWordsByOffset.values().forEach(this::loadFromGroup);
+        emitRow(accumulatorSlots);
+        presenceWordsByOffset.values().forEach(this::storeToGroup);
+        code.iinc(indexSlot, 1).goto_(next).labelBinding(end).return_();
     }
 
     /** Loads the arrays and the accumulator of a call into local variables, and returns the slot of the latter. */
@@ -146,18 +132,8 @@ final class UpdateLoopGenerator {
         return storeReference();
     }
 
-    private void emitRun(int[] accumulatorSlots) {
-        wordsByCall.values().forEach(words -> words.forEach(this::loadFromGroup));
-        int counterSlot = code.allocateLocal(TypeKind.INT);
-        int endSlot = code.allocateLocal(TypeKind.INT);
-        code.aload(RUN_STARTS_SLOT).iload(indexSlot).iaload().istore(counterSlot);
-        code.aload(RUN_STARTS_SLOT).iload(indexSlot).iconst_1().iadd().iaload().istore(endSlot);
-        emitCountedLoop(counterSlot, endSlot, () -> emitRow(counterSlot, accumulatorSlots));
-        wordsByCall.values().forEach(words -> words.forEach(this::storeToGroup));
-    }
-
-    private void emitRow(int counterSlot, int[] accumulatorSlots) {
-        code.aload(ROWS_SLOT).iload(counterSlot).iaload();
+    private void emitRow(int[] accumulatorSlots) {
+        code.aload(ROWS_SLOT).iload(indexSlot).iaload();
         code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1)
                 .imul()
                 .istore(sourceSlot);
@@ -185,8 +161,7 @@ final class UpdateLoopGenerator {
 
     private void emitCall(UpdateCall call, int accumulatorSlot) {
         List<StateWord> words = getStateWords(call);
-        List<StateWord> wordsInMemory = shape.byRuns() ? List.of() : words;
-        wordsInMemory.forEach(this::loadFromGroup);
+        words.forEach(this::loadFromGroup);
         for (WordFunction function : call.update().functions()) {
             Method method = function.method();
             code.aload(accumulatorSlot);
@@ -200,7 +175,7 @@ final class UpdateLoopGenerator {
                     type.describeConstable().orElseThrow());
         }
         words.reversed().forEach(word -> code.storeLocal(word.kind(), word.slot()));
-        wordsInMemory.forEach(this::storeToGroup);
+        words.forEach(this::storeToGroup);
         PresenceBit presence = call.update().presence();
         if (presence != null) {
             int slot = getPresenceSlot(presence);

@@ -1,0 +1,178 @@
+package io.bullpen.runtime;
+
+import io.bullpen.data.Vector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Vector loops between columns and masks in the layout of {@link RowMask}, for any vector width. Each handles 64 rows at a time,
+ * and ignores the values of rows beyond the batch. See journal/vector-kernels.md for the operations that are portable.
+ *
+ * <p>No method takes or returns a vector: unless the JIT compiler inlined it, every call would allocate.
+ */
+public final class MaskKernels {
+    public static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+    private static final VectorSpecies<Byte> BYTES =
+            ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INDEXES =
+            IntVector.SPECIES_PREFERRED.length() > Byte.SIZE ? IntVector.SPECIES_256 : IntVector.SPECIES_PREFERRED;
+
+    /** Element i has only bit i. An AND with a broadcast mask word selects lanes, which VectorMask.fromLong cannot on NEON. */
+    private static final long[] ROW_BITS =
+            IntStream.range(0, Long.SIZE).mapToLong(row -> 1L << row).toArray();
+
+    /** For each combination of as many bits as {@link #INDEXES} has lanes, a vector that starts with the indexes of those bits. */
+    private static final int[] BIT_INDEXES = IntStream.range(0, 1 << INDEXES.length())
+            .flatMap(bits -> IntStream.range(0, 2 * INDEXES.length())
+                    .filter(index -> (bits >>> index & 1) != 0 || index >= INDEXES.length())
+                    .limit(INDEXES.length()))
+            .toArray();
+
+    private MaskKernels() {}
+
+    /** Returns {@code words}, or a copy if it is too short for the loops over {@code rowCount} rows. */
+    public static long[] padWords(long[] words, int rowCount) {
+        int length = RowMask.countWords(rowCount) * Long.SIZE;
+        return words.length >= length ? words : Arrays.copyOf(words, length);
+    }
+
+    /** Keeps the rows whose word exceeds {@code threshold} if {@code expected} is true, and otherwise the other rows. */
+    public static void keepGreater(long[] words, long threshold, boolean expected, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        long[] values = padWords(words, mask.getWordCount() * Long.SIZE);
+        long inversion = expected ? 0 : -1;
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            if (maskWords[index] != 0) {
+                long bits = 0;
+                for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                    LongVector vector = LongVector.fromArray(LONGS, values, index * Long.SIZE + lane);
+                    bits |= vector.compare(VectorOperators.GT, threshold).toLong() << lane;
+                }
+                maskWords[index] &= bits ^ inversion;
+            }
+        }
+    }
+
+    /** Returns a bit for each of the 64 words from {@code firstRow} whose {@code testedBits} equal {@code expected}. */
+    public static long selectEqual(long[] words, int firstRow, long testedBits, long expected) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+            LongVector vector = LongVector.fromArray(LONGS, words, firstRow + lane);
+            bits |= vector.and(testedBits).eq(expected).toLong() << lane;
+        }
+        return bits;
+    }
+
+    /** Returns a bit for each of the 64 words from {@code firstRow}, which is not 0, that differs from its predecessor. */
+    public static long selectChanges(long[] words, int firstRow) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+            LongVector previous = LongVector.fromArray(LONGS, words, firstRow + lane - 1);
+            bits |= LongVector.fromArray(LONGS, words, firstRow + lane)
+                            .eq(previous)
+                            .toLong()
+                    << lane;
+        }
+        return ~bits;
+    }
+
+    /** Keeps the rows in which {@code column} has {@code mark}. */
+    public static void keepMark(Vector column, byte mark, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        int count = mask.getWordCount();
+        if (!column.hasMarks()) {
+            Arrays.fill(maskWords, 0, mark == Vector.PRESENT ? 0 : count, 0);
+            return;
+        }
+        byte[] marks = column.useMarks();
+        marks = marks.length >= count * Long.SIZE ? marks : Arrays.copyOf(marks, count * Long.SIZE);
+        for (int index = 0; index < count; index++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+                bits |= ByteVector.fromArray(BYTES, marks, index * Long.SIZE + lane)
+                                .eq(mark)
+                                .toLong()
+                        << lane;
+            }
+            maskWords[index] &= bits;
+        }
+    }
+
+    /**
+     * Writes {@code firstRow} plus the index of each of {@code bits} to {@code rows}, from index {@code start}, and returns the end.
+     * It overwrites up to eight further elements.
+     */
+    public static int listBits(long bits, int firstRow, int[] rows, int start) {
+        int end = start;
+        for (int lane = 0; lane < Long.SIZE; lane += INDEXES.length()) {
+            int laneBits = (int) (bits >>> lane) & ((1 << INDEXES.length()) - 1);
+            IntVector.fromArray(INDEXES, BIT_INDEXES, laneBits * INDEXES.length())
+                    .add(firstRow + lane)
+                    .intoArray(rows, end);
+            end += Integer.bitCount(laneBits);
+        }
+        return end;
+    }
+
+    /** Writes the word of {@code selected} to each row of {@code target} that is in {@code mask}, and that of {@code others} to the rest. */
+    public static void blendWords(RowMask mask, long[] selected, long[] others, long[] target) {
+        long[] maskWords = mask.getWords();
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            LongVector bits = LongVector.broadcast(LONGS, maskWords[index]);
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                int row = index * Long.SIZE + lane;
+                VectorMask<Long> absent =
+                        bits.and(LongVector.fromArray(LONGS, ROW_BITS, lane)).eq(0);
+                LongVector.fromArray(LONGS, selected, row)
+                        .blend(LongVector.fromArray(LONGS, others, row), absent)
+                        .intoArray(target, row);
+            }
+        }
+    }
+
+    /**
+     * Returns the wrapped sum of some {@code words}. For each i in [start, end), {@code bits[i]} selects among the rows of the mask
+     * word at {@code wordIndexes[i]}.
+     */
+    public static long sumWords(long[] words, int[] wordIndexes, long[] bits, int start, int end) {
+        LongVector sums = LongVector.zero(LONGS);
+        for (int i = start; i < end; i++) {
+            int firstRow = wordIndexes[i] * Long.SIZE;
+            LongVector absentBits = LongVector.broadcast(LONGS, ~bits[i]);
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                VectorMask<Long> selected = absentBits
+                        .and(LongVector.fromArray(LONGS, ROW_BITS, lane))
+                        .eq(0);
+                sums = sums.add(
+                        LongVector.zero(LONGS).blend(LongVector.fromArray(LONGS, words, firstRow + lane), selected));
+            }
+        }
+        return sums.reduceLanes(VectorOperators.ADD);
+    }
+
+    /** Is {@link #sumWords} for the maximum if {@code inversion} is 0, and for the minimum if it is -1. */
+    public static long findExtreme(long[] words, long inversion, int[] wordIndexes, long[] bits, int start, int end) {
+        LongVector identity = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+        LongVector maximums = identity;
+        for (int i = start; i < end; i++) {
+            int firstRow = wordIndexes[i] * Long.SIZE;
+            LongVector absentBits = LongVector.broadcast(LONGS, ~bits[i]);
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                VectorMask<Long> selected = absentBits
+                        .and(LongVector.fromArray(LONGS, ROW_BITS, lane))
+                        .eq(0);
+                LongVector values =
+                        LongVector.fromArray(LONGS, words, firstRow + lane).lanewise(VectorOperators.XOR, inversion);
+                maximums = maximums.max(identity.blend(values, selected));
+            }
+        }
+        return maximums.reduceLanes(VectorOperators.MAX) ^ inversion;
+    }
+}
