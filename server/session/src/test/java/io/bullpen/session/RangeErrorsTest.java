@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
-import io.bullpen.expectation.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Symbols A and B have a row in each second except 14 to 16, and A's quantity is 0 at 10. C begins at 20, and NULL at 21. */
 class RangeErrorsTest extends SessionFixture {
@@ -110,16 +110,27 @@ class RangeErrorsTest extends SessionFixture {
                 .hasMessageContaining("division by zero");
     }
 
-    @Test
-    @ExpectedFailure(bug = "N68a", message = "division by zero")
-    void ignoresAnUnusedErrorIfOverAThousandKeysAreNew() throws InterruptedException {
-        for (int index = 0; index <= 1000; index++) {
+    @ParameterizedTest
+    @ValueSource(ints = {1001, 50_000})
+    void ignoresAnUnusedErrorIfManyKeysAreNew(int keyCount) throws InterruptedException {
+        for (int index = 0; index < keyCount; index++) {
             appendOrder("\"N%d\"".formatted(index), 5, 40);
         }
         appendOrder("\"A\"", 5, 41);
 
         assertUnaffected("SELECT * FROM (%s) WHERE t = '2027-01-07 00:00:40'"
                 .formatted(FRAME.formatted("PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING")));
+    }
+
+    /** The failing row has the key (A, TRUE), and the new keys are (A, FALSE) and (D, TRUE). */
+    @Test
+    void ignoresAnUnusedErrorWhoseKeyCombinesTheColumnsOfNewKeys() throws InterruptedException {
+        appendOrder("\"A\"", 500, 40);
+        appendOrder("\"D\"", 5, 40);
+        appendOrder("\"A\"", 5, 41);
+
+        assertUnaffected("SELECT * FROM (%s) WHERE t = '2027-01-07 00:00:40'"
+                .formatted(FRAME.formatted("PARTITION BY symbol, quantity < 100 ORDER BY ts ROWS 1 PRECEDING")));
     }
 
     @Test
@@ -141,9 +152,10 @@ class RangeErrorsTest extends SessionFixture {
 
     /** Compares the results of {@code sql} with those in which the failing row has a value. */
     private void assertUnaffected(String sql) throws InterruptedException {
-        assertThat(queryRows(sql))
+        List<String> expected = queryRows(sql.replace("/ quantity", "/ GREATEST(quantity, 1)"));
+        assertThat(queryRows(sql).stream().sorted().toList())
                 .as(sql)
-                .containsExactlyInAnyOrderElementsOf(queryRows(sql.replace("/ quantity", "/ GREATEST(quantity, 1)")));
+                .isEqualTo(expected.stream().sorted().toList());
     }
 
     private void appendOrder(String symbolJson, int quantity, int second) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,9 @@ record HistoryPruner(Replay replay) {
     private static final int MAX_ROUND_COUNT = 16;
 
     private static final int BISECTION_STEP_COUNT = 6;
-    private static final int MAX_KEY_VALUE_COUNT = 1_000;
-    private static final int MAX_KEY_BYTES = 1 << 20;
+
+    /** The keys that need earlier rows may take this fraction of the statement's memory, because the plan holds copies of them. */
+    private static final int KEY_MEMORY_DIVISOR = 4;
 
     /** Returns a plan that has the rows of {@code node} at the {@code required} times, and all errors that could affect them. */
     LogicalNode pruneHistory(LogicalNode node, TimeRange required) throws InterruptedException {
@@ -201,43 +203,19 @@ record HistoryPruner(Replay replay) {
             for (var batch = rows.readBatch(); !batch.isEmpty(); batch = rows.readBatch()) {
                 for (List<@Nullable Object> row : batch) {
                     byteCount += keyValues.add(row.subList(0, keys.size())) ? MemoryCharge.estimateBytes(row) : 0;
-                    if (keyValues.size() > MAX_KEY_VALUE_COUNT || byteCount > MAX_KEY_BYTES) {
+                    if (byteCount > replay.getMaxBytes() / KEY_MEMORY_DIVISOR) {
                         return List.of();
                     }
                 }
             }
         }
         List<Expression> inputKeys = node.getInputRequirements().getLast().groupKeys();
-        List<Expression> conjuncts = new ArrayList<>();
-        for (int index = 0; index < keys.size(); index++) {
-            SqlType type = keys.get(index).type();
-            if (type.kind() != TypeKind.DOUBLE
-                    && type.equals(inputKeys.get(index).type())) {
-                conjuncts.add(buildMembership(inputKeys.get(index), keyValues, index));
-            }
-        }
-        return conjuncts;
-    }
-
-    private static Expression buildMembership(Expression key, Set<List<@Nullable Object>> rows, int columnIndex) {
-        Set<Expression> literals = new LinkedHashSet<>();
-        boolean hasNull = false;
-        for (List<@Nullable Object> row : rows) {
-            Object value = row.get(columnIndex);
-            if (value == null) {
-                hasNull = true;
-            } else {
-                literals.add(Literal.of(value, key.type()));
-            }
-        }
-        var isNull = new Call(ScalarFunction.IS_NULL, List.of(key), SqlType.BOOLEAN);
-        if (literals.isEmpty()) {
-            return isNull;
-        }
-        List<Expression> operands = new ArrayList<>(literals);
-        operands.addFirst(key);
-        var isListed = new Call(ScalarFunction.IN, operands, SqlType.BOOLEAN);
-        return hasNull ? new Call(ScalarFunction.OR, List.of(isNull, isListed), SqlType.BOOLEAN) : isListed;
+        List<Integer> columnIndexes = IntStream.range(0, keys.size())
+                .filter(index -> keys.get(index).type().kind() != TypeKind.DOUBLE
+                        && keys.get(index).type().equals(inputKeys.get(index).type()))
+                .boxed()
+                .toList();
+        return new KeyMembership(inputKeys, columnIndexes).buildConjuncts(keyValues);
     }
 
     private static LogicalNode replaceHistory(LogicalNode node, LogicalNode history) {

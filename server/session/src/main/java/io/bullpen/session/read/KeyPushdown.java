@@ -148,10 +148,12 @@ public final class KeyPushdown {
                         && call.arguments().stream().allMatch(argument -> readsOnly(argument, operands)));
     }
 
+    /** The members of an IN are one hash table, and no translation enlarges them. */
     private static long countNodes(Expression expression) {
         return expression instanceof Call call
                 ? 1
                         + call.arguments().stream()
+                                .limit(call.function() == ScalarFunction.IN ? 1 : Long.MAX_VALUE)
                                 .mapToLong(KeyPushdown::countNodes)
                                 .sum()
                 : 1;

@@ -143,6 +143,10 @@ public final class Replay {
         return lastNanos.get();
     }
 
+    long getMaxBytes() {
+        return (long) maxMebibytes << 20;
+    }
+
     boolean hasRows(LogicalNode node, @Nullable QueryEntry origin) throws InterruptedException {
         try (var rows = runPlan(node, List.of(), origin, _ -> {})) {
             return !rows.readBatch().isEmpty();
