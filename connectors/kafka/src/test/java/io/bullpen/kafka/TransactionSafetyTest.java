@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -621,6 +622,31 @@ class TransactionSafetyTest {
                 () -> assertThat(fenceKeyedWriter(name).unverifiedTopics()).containsExactly(resultTopic));
         assertThat(fenceKeyedWriter(name)).isEqualTo(FencingResult.COMPLETE);
         assertThat(List.of(partitions.getFirst(), result))
+                .map(cluster::readValues)
+                .containsOnly(List.of("second"));
+    }
+
+    /** The leader that received the first report has failed. */
+    @ParameterizedTest
+    @EnumSource(
+            value = AclOperation.class,
+            names = {"DESCRIBE", "READ", "WRITE"})
+    void completesASplitTransactionInADeniedTopicAfterTheRepairOfAnotherTopic(AclOperation denied) {
+        LogPartition other = cluster.createPartition(name + "-other");
+        writeChunks(List.of(encodeValues(other, List.of("second"))));
+        LogPartition result = abortSplitBetweenTopics(false);
+        List<String> topics = List.of(name, resultTopic, other.topic());
+        Supplier<FencingResult> fencing = () -> cluster.log
+                .fenceWriters(List.of(name), topics, (_, _) -> Optional.of(name))
+                .join();
+        DenyingAuthorizer.runWithDenial(
+                resultTopic,
+                denied,
+                () -> assertThat(fencing.get().unverifiedTopics()).containsExactly(resultTopic));
+
+        assertThat(fencing.get()).isEqualTo(FencingResult.COMPLETE);
+
+        assertThat(List.of(partitions.getFirst(), other, result))
                 .map(cluster::readValues)
                 .containsOnly(List.of("second"));
     }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.stream.Stream;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -144,7 +145,7 @@ public final class Worker implements AutoCloseable {
     private void onCatalog(Catalog catalog) {
         heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(catalog.countAssignedWorkers());
         for (Map.Entry<TaskId, Task> entry : List.copyOf(tasks.entrySet())) {
-            if (catalog.hasCopy(entry.getKey().dataflowId(), entry.getKey().generation())) {
+            if (isAssigned(entry.getKey(), catalog)) {
                 entry.getValue().deliverCatalog(catalog);
             } else {
                 entry.getValue().stop();
@@ -169,13 +170,23 @@ public final class Worker implements AutoCloseable {
         checkDrained();
     }
 
+    /** The snapshot of an older copy of Kafka can give a generation's number to other workers. */
+    private boolean isAssigned(TaskId id, Catalog catalog) {
+        return Stream.ofNullable(catalog.dataflows().get(id.dataflowId()))
+                .flatMap(dataflow -> dataflow.listCopies().stream())
+                .anyMatch(copy -> copy.number() == id.generation()
+                        && id.index() < copy.tasks().size()
+                        && isOwnSlot(copy.tasks().get(id.index())));
+    }
+
+    private boolean isOwnSlot(Generation.TaskSlot slot) {
+        return slot.workerId().equals(identity.id()) && slot.incarnation() == identity.incarnation();
+    }
+
     private void startAssignedTasks(DataflowEntry dataflow, Generation generation, Catalog catalog) {
         for (int index = 0; index < generation.tasks().size(); index++) {
-            Generation.TaskSlot slot = generation.tasks().get(index);
             TaskId id = new TaskId(dataflow.id(), generation.number(), index);
-            if (slot.workerId().equals(identity.id())
-                    && slot.incarnation() == identity.incarnation()
-                    && !tasks.containsKey(id)) {
+            if (isOwnSlot(generation.tasks().get(index)) && !tasks.containsKey(id)) {
                 LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
                 PriorityScheduler thread = taskThreads.assignThread(id, generation);
                 Task task = new Task(

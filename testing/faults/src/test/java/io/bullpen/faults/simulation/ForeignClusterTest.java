@@ -1,5 +1,9 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.environment.Scope;
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.DataflowEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,6 +166,34 @@ class ForeignClusterTest extends ClusterFixture {
         }
 
         assertThatThrownBy(() -> simulator.runFor(20_000)).rootCause().hasMessageContaining("older copy");
+    }
+
+    /** The snapshot of an older copy that has grown can give the number of a running generation to other workers. */
+    @Test
+    void stopsATaskWhoseGenerationHasOtherWorkers() {
+        DataflowEntry dataflow = getProgress("totals").progress().dataflow();
+        Generation running = dataflow.generation();
+        var foreign = new Generation(
+                running.number(),
+                true,
+                running.tasks().stream()
+                        .map(slot -> new Generation.TaskSlot("other", 1, "other", slot.threadIndex()))
+                        .toList(),
+                running.recovery());
+        cluster.getProcess("coordinator").kill();
+        CatalogLog catalogLog = new CatalogLog(
+                client, Namespace.DEFAULT, new Scope(new SimulatedProcess(simulator).createThread(), _ -> {}), _ -> {});
+        long version = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT)).version();
+        var transaction = new CatalogLog.Transaction(version + 1, List.of(dataflow.withGeneration(foreign)));
+        simulator.awaitResult(catalogLog
+                .openWriter(Namespace.DEFAULT)
+                .thenCompose(writer -> writer.commit(List.of(catalogLog.encodeTransaction(transaction)))));
+        simulator.runFor(2000);
+        int resultCount = countRecords("bullpen.results.totals");
+
+        runFeed(3000);
+
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(resultCount);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -497,6 +498,28 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(deletedCount + countRecords(TOPIC)).isEqualTo(countRecords("bullpen.results.totals"));
         assertOutputEqualsReference();
         assertThat(getCatalog().failures()).isNotEmpty().allMatch(QueryFailure::topicDeleted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesEachRowOnceIfATopicIsCreatedAgainWhileNoWorkerRuns(boolean hasForeignRecord) {
+        simulator.runFor(2000);
+        cluster.getProcess("worker").kill();
+        int deletedCount = countRecords(TOPIC);
+        int partitionCount = log.listOffsets(TOPIC).size();
+        log.deleteTopic(TOPIC);
+        log.ensureTopic(TOPIC, partitionCount);
+        if (hasForeignRecord) {
+            log.appendRecord(new LogPartition(TOPIC, 0), null, null, Map.of());
+        }
+
+        cluster.restartNode("worker");
+        runFeed(10_000);
+        simulator.runFor(3000);
+
+        assertThat(deletedCount).isPositive();
+        assertThat(deletedCount + countRecords(TOPIC) - (hasForeignRecord ? 1 : 0))
+                .isEqualTo(countRecords("bullpen.results.totals"));
     }
 
     /** The new topic is empty because it has refused every row. */
