@@ -354,15 +354,22 @@ final class TransactionRepairer {
         }
     }
 
-    /** Returns the aborted batches of the last transaction that is committed in any of {@code tails}. */
+    /**
+     * Returns for each partition the aborted batches of the last transaction that is committed in any of {@code tails}. That need not be
+     * the last of all, because an earlier repair has committed its copies with a later epoch, and may have omitted a topic.
+     */
     private static Map<LogPartition, Deque<OutgoingBatch>> selectMissingBatches(Map<LogPartition, ProducerTail> tails) {
-        short committedEpoch = tails.values().stream()
+        List<Short> committedEpochs = tails.values().stream()
                 .map(ProducerTail::getCommittedEpoch)
-                .max(Comparator.naturalOrder())
-                .orElse((short) -1);
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .toList();
         Map<LogPartition, Deque<OutgoingBatch>> missing = new LinkedHashMap<>();
-        tails.forEach((partition, tail) -> missing.put(partition, tail.getAbortedBatches(committedEpoch)));
-        missing.values().removeIf(Deque::isEmpty);
+        tails.forEach((partition, tail) -> committedEpochs.stream()
+                .map(tail::getAbortedBatches)
+                .filter(batches -> !batches.isEmpty())
+                .findFirst()
+                .ifPresent(batches -> missing.put(partition, batches)));
         return missing;
     }
 
