@@ -58,6 +58,7 @@ public record TaskStatus(
      * The progress of one source partition.
      *
      * @param stalledMillis the time since its watermark last advanced
+     * @param reachableMillis the time for which producers have been able to reconnect, as far as the reader's fetches show
      * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
      * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
      * @param scannedOffsets if there are {@code awaitedSchemaIds}, records among which no other ID is undecided
@@ -69,6 +70,7 @@ public record TaskStatus(
             long endOffset,
             long watermarkNanos,
             long stalledMillis,
+            long reachableMillis,
             RecentOutcomes outcomes,
             @Nullable BoundRequest boundRequest,
             List<Integer> awaitedSchemaIds,

@@ -21,6 +21,7 @@ final class SourcePartition {
     private final int index;
     private final PartitionWatermark watermark;
     private final PartitionMonitor monitor;
+    private final SourceReachability reachability;
     /** The fetches that may hold unreleased rows, oldest first. */
     private final Deque<Segment> segments = new ArrayDeque<>();
 
@@ -50,6 +51,7 @@ final class SourcePartition {
         watermark = new PartitionWatermark(table, index, start.watermarkNanos());
         counts = start.counts();
         monitor = new PartitionMonitor(start, nowMillis);
+        reachability = new SourceReachability(nowMillis);
     }
 
     int getIndex() {
@@ -58,6 +60,10 @@ final class SourcePartition {
 
     long getWatermarkNanos() {
         return watermark.getNanos();
+    }
+
+    SourceReachability getReachability() {
+        return reachability;
     }
 
     PartitionWatermark getWatermark() {
@@ -173,6 +179,7 @@ final class SourcePartition {
                 endOffset,
                 watermark.getNanos(),
                 nowMillis - monitor.getLastAdvanceMillis(),
+                reachability.measureReachableMillis(nowMillis),
                 monitor.computeOutcomes(counts, lastRejection),
                 endOffsetHistory != null
                         ? watermark

@@ -403,6 +403,7 @@ public final class SourceReader {
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
+        partition.getReachability().onAnswer(scope.getElapsedMillis());
         SourcePoint start = partition.getPoint();
         FetchedRecords consumed = consumer.consumeRecords(
                 partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);

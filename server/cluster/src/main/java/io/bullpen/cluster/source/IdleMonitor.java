@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
 public final class IdleMonitor {
     /** The longest time between two listings of a stream's offsets, and between two advances that results wait for. */
-    static final int POLL_MILLIS = 1000;
+    private static final int POLL_MILLIS = 1000;
 
     /** The readers' reports cost no request, and date the last record of a partition more precisely than the listings. */
     private static final int REPORT_POLL_MILLIS = 100;
@@ -51,19 +51,23 @@ public final class IdleMonitor {
     }
 
     public void start() {
-        startPollers();
-        // A new leader cannot know whether an outage has just ended.
-        pollersByTable.values().forEach(poller -> poller.outages.onOutageEnd(0));
-        term.schedulePeriodically(POLL_MILLIS, this::startPollers);
+        startPollers(/* inherited= */ true);
+        term.schedulePeriodically(POLL_MILLIS, () -> startPollers(/* inherited= */ false));
     }
 
-    private void startPollers() {
+    private void startPollers(boolean inherited) {
         Catalog catalog = control.getCatalog();
         progressByTable.values().removeIf(progress -> !isCurrent(catalog, progress));
         for (StreamEntry stream : catalog.streams().values()) {
             String table = stream.table().name();
             if (stream.timing().idleTimeoutNanos() != null && !pollersByTable.containsKey(table)) {
                 var poller = new StreamPoller(new StreamProgress(stream, log, term));
+                if (inherited) {
+                    // Only the readers know whether an outage has just ended, and how long their partitions have been
+                    // silent.
+                    poller.outages.suspectOutage(0);
+                    poller.progress.getPartitions().adoptReportedSilence();
+                }
                 progressByTable.put(table, poller.progress);
                 pollersByTable.put(table, poller);
                 poller.pollStream();
@@ -144,16 +148,19 @@ public final class IdleMonitor {
             CompletableFuture<List<OffsetRange>> listed =
                     log.listOffsets(topic).thenCombine(inSync, (offsets, _) -> offsets);
             listing = listed;
-            term.whenDone(listed, offsets -> onListing(inSync.join(), offsets), _ -> {
-                outages.onOutageEnd(0);
-                progress.getPartitions().restartTimeouts();
-            });
+            term.whenDone(listed, offsets -> onListing(inSync.join(), offsets), _ -> onFailure());
+        }
+
+        private void onFailure() {
+            outages.onFailure();
+            progress.getPartitions().restartTimeouts();
         }
 
         private void onListing(Optional<TopicDescription> inSync, List<OffsetRange> offsets) {
-            inSync.ifPresent(outages::onAnswer);
             progress.getPartitions().observeEnds(offsets);
-            if (inSync.isEmpty() || outages.isRecovering()) {
+            if (inSync.isEmpty()) {
+                onFailure();
+            } else if (!outages.tryContinue(inSync.get()) || outages.isRecovering(progress::findReachableMillis)) {
                 progress.getPartitions().restartTimeouts();
             } else if (update.isDone()
                     && term.getElapsedMillis() >= nextUpdateMillis

@@ -1,6 +1,7 @@
 package io.bullpen.cluster.source;
 
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ final class IdlePartitions {
     /** The highest offsets that readers have reported. A replay after a recovery does not lower them. */
     private final Map<Integer, Observation> readsByPartition = new HashMap<>();
 
+    private boolean adoptsReportedSilence;
     private long restartMillis = Long.MIN_VALUE;
     private OptionalLong arrivalMillis = OptionalLong.empty();
 
@@ -30,12 +32,17 @@ final class IdlePartitions {
         restartMillis = clock.getElapsedMillis();
     }
 
-    void observeReaders(List<SourcePoint> reached) {
-        for (SourcePoint point : reached) {
-            readsByPartition.merge(
-                    point.partition(),
-                    new Observation(point.offset(), clock.getElapsedMillis()),
-                    (old, current) -> current.offset() > old.offset() ? current : old);
+    /** Counts the timeout of each partition from the last rise of its watermark before the first report, as a new leader does. */
+    void adoptReportedSilence() {
+        adoptsReportedSilence = true;
+    }
+
+    void observeReader(TaskStatus.PartitionStatus reader) {
+        Observation old = readsByPartition.get(reader.partition());
+        if (old == null || reader.nextOffset() > old.offset()) {
+            long silentMillis = old == null && adoptsReportedSilence ? reader.stalledMillis() : 0;
+            readsByPartition.put(
+                    reader.partition(), new Observation(reader.nextOffset(), clock.getElapsedMillis() - silentMillis));
         }
     }
 

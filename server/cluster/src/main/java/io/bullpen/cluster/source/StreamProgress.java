@@ -4,9 +4,12 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -19,6 +22,7 @@ final class StreamProgress {
     private final IdlePartitions partitions;
     private final EndWatermarks ends;
     private final SilentStreamClock clock;
+    private final Map<Integer, TaskStatus.PartitionStatus> readersByPartition = new HashMap<>();
     private StreamEntry stream;
 
     /** By partition, the point of the most advanced reader. It is empty unless every partition has a reader. */
@@ -69,14 +73,19 @@ final class StreamProgress {
     void observeReaders(Catalog catalog, ClusterStatus status) {
         String table = stream.table().name();
         stream = catalog.getStream(table);
-        SortedMap<Integer, SourcePoint> points = new TreeMap<>();
+        readersByPartition.clear();
         catalog.listDataflows(table).stream()
                 .filter(dataflow -> !dataflow.isSideOutputPass())
                 .flatMap(dataflow -> status.listPartitions(dataflow, table).stream())
-                .forEach(report -> points.merge(
-                        report.partition(),
-                        new SourcePoint(report.partition(), report.nextOffset(), report.watermarkNanos()),
-                        (first, second) -> second.offset() > first.offset() ? second : first));
+                .forEach(reader -> readersByPartition.merge(
+                        reader.partition(),
+                        reader,
+                        (first, second) -> second.nextOffset() > first.nextOffset() ? second : first));
+        SortedMap<Integer, SourcePoint> points = new TreeMap<>();
+        readersByPartition.forEach((partition, reader) -> {
+            partitions.observeReader(reader);
+            points.put(partition, new SourcePoint(partition, reader.nextOffset(), reader.watermarkNanos()));
+        });
         for (SourcePoint advance : stream.advances()) {
             points.computeIfPresent(
                     advance.partition(),
@@ -86,7 +95,15 @@ final class StreamProgress {
                                     : point);
         }
         reached = points.size() == stream.partitionCount() ? List.copyOf(points.values()) : List.of();
-        partitions.observeReaders(reached);
+    }
+
+    /** Returns the least {@link TaskStatus.PartitionStatus#reachableMillis} of the readers that are at their ends, if there are any. */
+    long findReachableMillis() {
+        return reached.stream()
+                .filter(partitions::isReadToEnd)
+                .map(point -> Objects.requireNonNull(readersByPartition.get(point.partition())))
+                .mapToLong(TaskStatus.PartitionStatus::reachableMillis)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     CompletableFuture<?> scanTails(Catalog catalog) {

@@ -1,12 +1,11 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.environment.Scope;
-import io.bullpen.catalog.CatalogLog;
-import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.DataflowEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
@@ -14,6 +13,7 @@ import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
@@ -183,7 +183,9 @@ class ForeignClusterTest extends ClusterFixture {
         cluster.getProcess("coordinator").kill();
         CatalogLog catalogLog = new CatalogLog(
                 client, Namespace.DEFAULT, new Scope(new SimulatedProcess(simulator).createThread(), _ -> {}), _ -> {});
-        long version = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT)).version();
+        long version = simulator
+                .awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))
+                .version();
         var transaction = new CatalogLog.Transaction(version + 1, List.of(dataflow.withGeneration(foreign)));
         simulator.awaitResult(catalogLog
                 .openWriter(Namespace.DEFAULT)

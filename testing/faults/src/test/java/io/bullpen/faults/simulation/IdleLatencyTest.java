@@ -169,6 +169,37 @@ class IdleLatencyTest extends ClusterFixture {
         assertThat(readResults("counts")).containsExactly("{\"n\":60}");
     }
 
+    /** The readers show that Kafka has had no outage, so the producers need no time to reconnect. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesTheTimeoutAfterAChangeOfLeader(boolean hasStandby) {
+        startCluster("10 s");
+        if (hasStandby) {
+            cluster.startCoordinator("standby");
+        }
+        runFeedOfOnePartition(20_550);
+
+        cluster.getProcess("coordinator").kill();
+        if (!hasStandby) {
+            cluster.restartNode("coordinator");
+        }
+        runFeedOfOnePartition(10_000 + BASE_LATENCY_MILLIS);
+
+        assertLatencyIsBounded("totals", 15_000, this::runFeedOfOnePartition);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void waitsForOneTimeoutAfterAPauseOfTheLeader() {
+        startCluster("2 s");
+        runFeedOfOnePartition(20_550);
+
+        cluster.getProcess("coordinator").pause(3000);
+        runFeedOfOnePartition(3000 + MAX_LATENCY_MILLIS);
+
+        assertLatencyIsBounded("totals", 15_000, this::runFeedOfOnePartition);
+    }
+
     @Test
     void continuesAPausedReplayFromItsOwnEventTime() {
         startCluster("2 s");
@@ -199,6 +230,13 @@ class IdleLatencyTest extends ClusterFixture {
     private void appendCancel(long ageMillis) {
         String row = "{\"name\":\"other\",\"event_time\":%d}".formatted(simulator.getEpochMillis() - ageMillis);
         log.appendRecord(new LogPartition("cancels", 0), null, ByteSlice.ofUtf8(row), Map.of());
+    }
+
+    private void runFeedOfOnePartition(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
+            appendEvent(0, 0);
+            simulator.runFor(50);
+        }
     }
 
     /** Appends 20,000 events per second to partition 0 alone. */

@@ -36,6 +36,17 @@ class IdleTimeoutTest extends ClusterFixture {
     }
 
     @Test
+    void waitsForProducersAfterALackOfReplicasThatTheReadersCannotSee() {
+        startCluster("4 s");
+        runFeed(20_000);
+
+        log.markOutOfSync(9000);
+        resumeFeedAfter(9000 + 15_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    @Test
     void doesNotCountAPauseOfTheCoordinator() {
         startCluster("4 s");
         runFeed(5000);
@@ -91,6 +102,23 @@ class IdleTimeoutTest extends ClusterFixture {
         log.suspendRequests(5000);
         simulator.schedule(5000, () -> cluster.startCoordinator("coordinator"));
         resumeFeedAfter(15_000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    /** The readers had been able to reach Kafka for longer than producers need to reconnect. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForProducersAfterAnOutageThatOnlyTheReadersSaw(boolean restartsCoordinator) {
+        startCluster("4 s");
+        runFeed(20_000);
+
+        log.suspendRequests(5000);
+        if (restartsCoordinator) {
+            cluster.getProcess("coordinator").kill();
+            simulator.schedule(5000, () -> cluster.startCoordinator("coordinator"));
+        }
+        resumeFeedAfter(20_000);
 
         assertThat(countRecords("bullpen.late.events")).isZero();
     }
