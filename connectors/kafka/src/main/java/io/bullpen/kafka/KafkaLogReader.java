@@ -86,6 +86,13 @@ final class KafkaLogReader implements LogReader {
     }
 
     @Override
+    public CompletableFuture<Integer> countPartitions(String topic) {
+        return session.submitOperation(
+                "count partitions",
+                () -> session.callWithRetries(() -> session.getMetadata().loadPartitions(topic).size()));
+    }
+
+    @Override
     public boolean isThrottled() {
         return session.getClient().getThrottle().isThrottled();
     }

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.Map;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SchemaHistory;
@@ -81,6 +82,8 @@ final class CatalogBuilder {
                 streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points, dataflows.values()));
             case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
+            case CatalogChange.SetClockLeads(String table, List<ClockLead> leads, Map<Integer, Long> decidedOffsets) ->
+                streams.computeIfPresent(table, (_, entry) -> entry.withClockLeads(leads, decidedOffsets));
             case CatalogChange.AddSchemaHistory(String table, SchemaHistory added) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withSchemaHistory(added));
             case CatalogChange.AddColumns(StreamTable table, SchemaHistory.ColumnAddition addition) -> {

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import java.util.Map;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
@@ -24,6 +25,7 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveUser,
                 CatalogChange.AdvanceWatermarks,
                 CatalogChange.AddArrivalBounds,
+                CatalogChange.SetClockLeads,
                 CatalogChange.SetTiming,
                 CatalogChange.AddMark,
                 CatalogChange.AddColumns,
@@ -45,6 +47,14 @@ public sealed interface CatalogChange
     @Stored("AddArrivalBounds")
     record AddArrivalBounds(
             @Stored("table") String table, @Stored("bounds") List<ArrivalBound> bounds) implements CatalogChange {}
+
+    /** Replaces the leads of the offsets of {@code leads}, in order, and raises {@link ClockLeads#decidedOffset} by partition. */
+    @Stored("SetClockLeads")
+    record SetClockLeads(
+            @Stored("table") String table,
+            @Stored("leads") List<ClockLead> leads,
+            @Stored("decidedOffsets") Map<Integer, Long> decidedOffsets)
+            implements CatalogChange {}
 
     /** Replaces {@link StreamEntry#timing}. */
     @Stored("SetTiming")

@@ -42,6 +42,9 @@ public record StreamEntry(
         @Stored(value = "boundsByPartition", defaultJson = "{}")
         Map<Integer, ArrivalBounds> boundsByPartition,
 
+        @Stored(value = "leadsByPartition", defaultJson = "{}")
+        Map<Integer, ClockLeads> leadsByPartition,
+
         @Stored(value = "schemaHistory", defaultJson = SchemaHistory.LEGACY_JSON)
         SchemaHistory schemaHistory,
 
@@ -82,6 +85,7 @@ public record StreamEntry(
                 committedSideOutputs,
                 List.of(),
                 List.of(),
+                Map.of(),
                 Map.of(),
                 SchemaHistory.EMPTY,
                 List.of(),
@@ -142,6 +146,28 @@ public record StreamEntry(
                 .forEach((partition, bounds) ->
                         all.put(partition, getArrivalBounds(partition).addBounds(bounds, maxCount)));
         return copyWith(copy -> copy.boundsByPartition = all);
+    }
+
+    public ClockLeads getClockLeads(int partition) {
+        return leadsByPartition.getOrDefault(partition, new ClockLeads(partition, 0, List.of()));
+    }
+
+    /** Returns all clock leads, ordered by partition and offset. */
+    public List<ClockLead> listClockLeads() {
+        return leadsByPartition.values().stream()
+                .flatMap(leads -> leads.leads().stream())
+                .toList();
+    }
+
+    StreamEntry withClockLeads(List<ClockLead> leads, Map<Integer, Long> decidedOffsets) {
+        Map<Integer, ClockLeads> all = new TreeMap<>(leadsByPartition);
+        decidedOffsets.forEach(
+                (partition, offset) -> all.put(partition, getClockLeads(partition).withDecidedOffset(offset)));
+        leads.forEach(lead -> all.put(
+                lead.partition(),
+                all.getOrDefault(lead.partition(), getClockLeads(lead.partition()))
+                        .withLead(lead)));
+        return copyWith(copy -> copy.leadsByPartition = all);
     }
 
     public StreamEntry withTiming(StreamTiming newTiming) {
@@ -206,7 +232,10 @@ public record StreamEntry(
                 collapsed.stream(), point -> point.offset() < startOffsets.get(point.partition()) ? 0 : point.offset());
         Map<Integer, ArrivalBounds> retainedBounds = new TreeMap<>(boundsByPartition);
         retainedBounds.replaceAll((partition, bounds) -> bounds.removeBoundsBelow(startOffsets.get(partition)));
+        Map<Integer, ClockLeads> retainedLeads = new TreeMap<>(leadsByPartition);
+        retainedLeads.replaceAll((partition, leads) -> leads.removeLeadsBelow(startOffsets.get(partition)));
         return copyWith(copy -> {
+            copy.leadsByPartition = retainedLeads;
             copy.advances = newAdvances;
             copy.marks = newMarks;
             copy.boundsByPartition = retainedBounds;
@@ -232,6 +261,8 @@ public record StreamEntry(
             Map<Integer, List<OffsetRange>> newSideOutputs) {
         Map<Integer, ArrivalBounds> bounds = new TreeMap<>(boundsByPartition);
         bounds.replaceAll((partition, old) -> old.truncateAt(survivingEnd.applyAsLong(partition)));
+        Map<Integer, ClockLeads> leads = new TreeMap<>(leadsByPartition);
+        leads.replaceAll((partition, old) -> old.truncateAt(survivingEnd.applyAsLong(partition)));
         // An advance may have followed the truncation, so moving it below a retained record could make that one late.
         Stream<SourcePoint> movedAdvances = advances.stream()
                 .map(advance -> new SourcePoint(
@@ -246,6 +277,7 @@ public record StreamEntry(
             copy.committedSideOutputs = newSideOutputs;
             copy.marks = withoutMarksAbove(survivingEnd).marks();
             copy.boundsByPartition = bounds;
+            copy.leadsByPartition = leads;
             copy.schemaHistory = schemaHistory.truncateAt(survivingEnd);
             copy.requiredWatermarks = List.of();
             copy.lastReadPositions = Map.of();
@@ -273,6 +305,7 @@ public record StreamEntry(
                 copy.marks,
                 List.of(),
                 copy.boundsByPartition,
+                copy.leadsByPartition,
                 copy.schemaHistory,
                 copy.requiredWatermarks,
                 copy.lastReadPositions,
@@ -288,6 +321,7 @@ public record StreamEntry(
         Map<Integer, List<OffsetRange>> committedSideOutputs = committedSideOutputs();
         List<ReplayMark> marks = marks();
         Map<Integer, ArrivalBounds> boundsByPartition = boundsByPartition();
+        Map<Integer, ClockLeads> leadsByPartition = leadsByPartition();
         SchemaHistory schemaHistory = schemaHistory();
         List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
         Map<Integer, ReadPosition> lastReadPositions = lastReadPositions();

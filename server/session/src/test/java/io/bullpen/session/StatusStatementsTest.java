@@ -121,9 +121,9 @@ class StatusStatementsTest extends SessionFixture {
         control.applyChanges(List.of(dataflow.withGeneration(generation)));
         List<TaskStatus.PartitionStatus> partitions = List.of(
                 new TaskStatus.PartitionStatus(
-                        "trades", 0, 60, 100, toNanos(9_000), 0, 0, RecentOutcomes.NONE, null, List.of(), null),
+                        "trades", 0, 60, 100, toNanos(9_000), 0, 0, RecentOutcomes.NONE, null, null, List.of(), null),
                 new TaskStatus.PartitionStatus(
-                        "trades", 1, 5, 5, toNanos(1_000), 12_000, 0, RecentOutcomes.NONE, null, List.of(), null));
+                        "trades", 1, 5, 5, toNanos(1_000), 12_000, 0, RecentOutcomes.NONE, null, null, List.of(), null));
         TaskStatus task = new TaskStatus(
                 dataflow.id(),
                 1,

@@ -243,6 +243,11 @@ final class SimulatedLogClient implements LogService {
         }
 
         @Override
+        public CompletableFuture<Integer> countPartitions(String topic) {
+            return sendRequest(() -> log.describeTopic(topic).map(TopicDescription::partitionCount).orElse(0));
+        }
+
+        @Override
         public void close() {}
 
         @Override

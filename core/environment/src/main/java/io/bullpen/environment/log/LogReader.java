@@ -12,6 +12,9 @@ public interface LogReader extends AutoCloseable {
      */
     CompletableFuture<List<FetchedRecords>> fetch(List<PartitionFetch> requests, int maxWaitMillis);
 
+    /** Returns the current number of partitions of {@code topic}. It takes the place of a fetch, but keeps the last cursors valid. */
+    CompletableFuture<Integer> countPartitions(String topic);
+
     /** Returns true if the log answers this reader, but a quota delays its fetches. Any thread may call it. */
     boolean isThrottled();
 

@@ -47,6 +47,11 @@ public interface RecordCursor {
 
     long getTimestampMillis();
 
+    /** Returns false if the producer has left the timestamp unset, which clients send as -1 or 0. */
+    default boolean hasTimestamp() {
+        return getTimestampMillis() > 0;
+    }
+
     /** Returns true if the timestamp is known to be the broker's, and not the producer's. */
     default boolean hasLogAppendTime() {
         return false;

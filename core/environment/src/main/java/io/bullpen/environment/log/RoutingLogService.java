@@ -176,6 +176,11 @@ public final class RoutingLogService implements LogService {
         }
 
         @Override
+        public CompletableFuture<Integer> countPartitions(String topic) {
+            return routeCall(topic, (log, name) -> callReader(log, reader -> reader.countPartitions(name)));
+        }
+
+        @Override
         public synchronized boolean isThrottled() {
             return readers.values().stream().anyMatch(LogReader::isThrottled);
         }
@@ -186,12 +191,16 @@ public final class RoutingLogService implements LogService {
             readers.values().forEach(LogReader::close);
         }
 
-        private synchronized CompletableFuture<List<FetchedRecords>> fetchFrom(
+        private CompletableFuture<List<FetchedRecords>> fetchFrom(
                 LogService log, List<PartitionFetch> requests, int maxWaitMillis) {
+            return callReader(log, reader -> reader.fetch(requests, maxWaitMillis));
+        }
+
+        private synchronized <T> CompletableFuture<T> callReader(LogService log, Function<LogReader, CompletableFuture<T>> call) {
             return closed
                     ? CompletableFuture.failedFuture(
                             new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))
-                    : readers.computeIfAbsent(log, readerFactory).fetch(requests, maxWaitMillis);
+                    : call.apply(readers.computeIfAbsent(log, readerFactory));
         }
 
         private static List<PartitionFetch> replaceTopic(List<PartitionFetch> requests, String address, String name) {

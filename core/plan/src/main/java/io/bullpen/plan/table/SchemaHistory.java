@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param lenientEndOffsets the same for release 0.2.0, which resolved writer schemas by <em>lenient</em> rules: it read an
  *     undefined Protobuf type as one without fields, and Avro bytes with an invalid annotation as text. It applies only to a table
  *     that {@link StreamTable#hasWriterSchema has a writer schema}.
+ * @param timestampEndOffsets the same for release 0.3.0, which took an unset Kafka timestamp for a time in 1970
  */
 public record SchemaHistory(
         @Stored(value = "schemas", defaultJson = "{}") SortedMap<Integer, WriterSchema> schemas,
@@ -42,12 +43,15 @@ public record SchemaHistory(
         @Stored(value = "lenientEndOffsets", defaultJson = "null") @Nullable
         List<Long> lenientEndOffsets,
 
-        @Stored(value = "checkedRanges", defaultJson = "[]") List<CheckedRange> checkedRanges) {
+        @Stored(value = "checkedRanges", defaultJson = "[]") List<CheckedRange> checkedRanges,
+
+        @Stored(value = "timestampEndOffsets", defaultJson = "null") @Nullable
+        List<Long> timestampEndOffsets) {
     /** The history of a stream that release 0.1.0 stored. */
     public static final String LEGACY_JSON = "{\"legacyEndOffsets\":null}";
 
     public static final SchemaHistory EMPTY =
-            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     public static final int FILE_SCHEMA_ID = 0;
 
     /** The most {@link MissingSchema} entries that {@link #summarizeLookups} lets a partition have. */
@@ -100,29 +104,39 @@ public record SchemaHistory(
 
     public static SchemaHistory ofSchema(int id, WriterSchema schema) {
         return new SchemaHistory(
-                new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of(), List.of());
+                new TreeMap<>(Map.of(id, schema)), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
-        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofLookups(
             SortedMap<Integer, WriterSchema> schemas, List<MissingSchema> missing, List<CheckedRange> ranges) {
-        return new SchemaHistory(schemas, missing, List.of(), List.of(), List.of(), ranges);
+        return new SchemaHistory(schemas, missing, List.of(), List.of(), List.of(), ranges, List.of());
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofLegacyEnd(List<Long> endOffsets) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets, List.of(), List.of());
+        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(), endOffsets, List.of(), List.of(), List.of());
     }
 
     /** Null for {@code endOffsets} gives all records the lenient rules. */
     public SchemaHistory withLenientEnd(@Nullable List<Long> endOffsets) {
-        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets, checkedRanges);
+        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets, checkedRanges, timestampEndOffsets);
+    }
+
+    /** Null for {@code endOffsets} requires a Kafka timestamp of all records. */
+    public SchemaHistory withTimestampEnd(@Nullable List<Long> endOffsets) {
+        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, lenientEndOffsets, checkedRanges, endOffsets);
+    }
+
+    /** Returns true if the Kafka timestamp of the record at {@code offset} counts even if it is unset. */
+    public boolean requiresTimestamp(int partition, long offset) {
+        return isBelow(timestampEndOffsets, partition, offset);
     }
 
     /** Returns true if all records have the lenient rules. */
@@ -252,12 +266,13 @@ public record SchemaHistory(
                 Stream.concat(additions.stream(), later.additions.stream()).toList(),
                 List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets,
                 List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets,
-                allRanges);
+                allRanges,
+ List.of().equals(later.timestampEndOffsets) ? timestampEndOffsets : later.timestampEndOffsets);
     }
 
     /** Returns the part that holds for any topic. */
     public SchemaHistory withoutOffsets() {
-        return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(schemas, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** Returns the part that holds if each partition keeps only its records below {@code endOffset}. */
@@ -285,7 +300,8 @@ public record SchemaHistory(
                                 range.knownIds(),
                                 range.minId()))
                         .filter(range -> range.startOffset() < range.endOffset())
-                        .toList());
+                        .toList(),
+                timestampEndOffsets == null ? null : limitOffsets(timestampEndOffsets, endOffset));
     }
 
     private static List<Long> limitOffsets(List<Long> offsets, IntToLongFunction maxOffset) {
@@ -306,6 +322,7 @@ public record SchemaHistory(
                 lenientEndOffsets,
                 checkedRanges.stream()
                         .filter(range -> range.endOffset() > startOffsets.get(range.partition()))
-                        .toList());
+                        .toList(),
+                timestampEndOffsets);
     }
 }

@@ -82,6 +82,11 @@ public final class FallbackReader implements LogReader {
     }
 
     @Override
+    public CompletableFuture<Integer> countPartitions(String topic) {
+        return reader.countPartitions(topic);
+    }
+
+    @Override
     public boolean isThrottled() {
         return reader.isThrottled();
     }
@@ -224,8 +229,15 @@ public final class FallbackReader implements LogReader {
         return requests.stream()
                 .map(request -> answered.contains(request)
                         ? answers.get(answered.indexOf(request))
-                        : toResult(request, ArchiveBlock.createEmpty(request.offset()), request.offset(), _ -> false))
+                        : createEmptyResult(request.offset(), getSourceOffsets(request).end()))
                 .toList();
+    }
+
+    /** Returns a result without records for a fetch from {@code offset}. */
+    public static FetchedRecords createEmptyResult(long offset, long endOffset) {
+        ArchiveBlock block = ArchiveBlock.createEmpty(offset);
+        return new FetchedRecords(
+                block.openCursor(_ -> false, _ -> { throw new IllegalStateException("an empty block has no batch"); }), offset, endOffset, block.leaderEpoch(), List.of());
     }
 
     private FetchedRecords toResult(PartitionFetch request, ArchiveBlock block, long nextOffset, LongPredicate filter) {

@@ -19,6 +19,9 @@ public interface TaskHost {
 
     TaskSettings getSettings();
 
+    /** Returns the later of this worker's and the leader's wall-clock times, so that one slow clock has no effect. */
+    long getClusterNanos();
+
     PlanCache getPlanCache();
 
     /** Returns a store for one task, which draws on the worker's memory and disk. */

@@ -60,6 +60,7 @@ public record TaskStatus(
      * @param stalledMillis the time since its watermark last advanced
      * @param reachableMillis the time for which producers have been able to reconnect, as far as the reader's fetches show
      * @param boundRequest null unless the reader waits for an arrival bound at {@code nextOffset}
+     * @param leadRequest null unless the reader needs another clock lead from {@code nextOffset} on
      * @param awaitedSchemaIds the writer schemas that the reader needs from the registry
      * @param scannedOffsets if there are {@code awaitedSchemaIds}, records among which no other ID is undecided
      */
@@ -73,6 +74,7 @@ public record TaskStatus(
             long reachableMillis,
             RecentOutcomes outcomes,
             @Nullable BoundRequest boundRequest,
+            @Nullable LeadRequest leadRequest,
             List<Integer> awaitedSchemaIds,
             @Nullable OffsetRange scannedOffsets) {}
 

@@ -1,57 +1,78 @@
 package io.bullpen.dataflow.source;
 
 import io.bullpen.dataflow.protocol.BoundRequest;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The end offsets of a partition while its reader waits for an arrival bound. They show when the unread records existed, however
- * late a coordinator answers. All times are of the monotonic clock.
+ * The end offsets that a reader has seen in one partition. They show when its unread records arrived, however late it reads them.
+ * All times are of the monotonic clock.
  */
 final class EndOffsetHistory {
-    private static final int MAX_SAMPLE_COUNT = 256;
+    private static final int MAX_ARRIVAL_COUNT = 256;
 
-    /** A shorter wait is answered with the current time, so that its bound can extend the last one. */
-    private static final int MIN_REPORTED_WAIT_MILLIS = 2000;
+    /** In offset order. Each begins at the end of its predecessor. */
+    private final List<Arrival> arrivals = new ArrayList<>();
 
-    private final NavigableMap<Long, Long> millisByEndOffset = new TreeMap<>();
-    private final long startMillis;
-    private long lastSampleMillis;
-    private long intervalMillis = 1000;
+    private long lastEndOffset;
+    private long lastRequestMillis = Arrival.UNKNOWN_MILLIS;
 
-    EndOffsetHistory(long endOffset, long nowMillis) {
-        startMillis = nowMillis;
-        addSample(endOffset, nowMillis);
-    }
+    /** The records from the preceding arrival to {@code endOffset} were appended between {@code minMillis} and {@code maxMillis}. */
+    record Arrival(long endOffset, long minMillis, long maxMillis) {
+        static final long UNKNOWN_MILLIS = Long.MIN_VALUE;
 
-    boolean isSampleDue(long nowMillis) {
-        return nowMillis - lastSampleMillis >= intervalMillis;
-    }
-
-    /** Beyond {@link #MAX_SAMPLE_COUNT}, removes every second sample and doubles the interval. */
-    void addSample(long endOffset, long nowMillis) {
-        lastSampleMillis = nowMillis;
-        // After a truncation, later records take the higher offsets.
-        millisByEndOffset.tailMap(endOffset, false).clear();
-        millisByEndOffset.putIfAbsent(endOffset, nowMillis);
-        if (millisByEndOffset.size() > MAX_SAMPLE_COUNT) {
-            List<Long> offsets = List.copyOf(millisByEndOffset.keySet());
-            for (int index = 1; index < offsets.size(); index += 2) {
-                millisByEndOffset.remove(offsets.get(index));
-            }
-            intervalMillis *= 2;
+        long computeSpanMillis() {
+            return minMillis == UNKNOWN_MILLIS ? Long.MAX_VALUE : maxMillis - minMillis;
         }
+
+        Arrival mergeWith(Arrival next) {
+            return new Arrival(next.endOffset, minMillis, next.maxMillis);
+        }
+    }
+
+    /** Adds the answer to a request that was sent at {@code requestMillis}. Beyond the limit, merges the two closest arrivals. */
+    void addSample(long endOffset, long requestMillis, long nowMillis) {
+        if (requestMillis < lastRequestMillis && endOffset <= lastEndOffset) {
+            return;
+        }
+        // After a truncation, later records take the higher offsets.
+        while (!arrivals.isEmpty() && arrivals.getLast().endOffset() > endOffset) {
+            arrivals.removeLast();
+        }
+        if (endOffset > lastEndOffset) {
+            arrivals.add(new Arrival(endOffset, lastRequestMillis, nowMillis));
+        }
+        lastEndOffset = endOffset;
+        lastRequestMillis = requestMillis;
+        if (arrivals.size() > MAX_ARRIVAL_COUNT) {
+            int closestIndex = 0;
+            for (int index = 1; index + 1 < arrivals.size(); index++) {
+                if (mergeAt(index).computeSpanMillis() < mergeAt(closestIndex).computeSpanMillis()) {
+                    closestIndex = index;
+                }
+            }
+            arrivals.set(closestIndex, mergeAt(closestIndex));
+            arrivals.remove(closestIndex + 1);
+        }
+    }
+
+    /** Returns the arrival of the record at {@code offset}, and removes the earlier ones. Without a sample, it is at most {@code nowMillis}. */
+    Arrival advanceTo(long offset, long nowMillis) {
+        while (!arrivals.isEmpty() && arrivals.getFirst().endOffset() <= offset) {
+            arrivals.removeFirst();
+        }
+        return arrivals.isEmpty() ? new Arrival(Long.MAX_VALUE, lastRequestMillis, nowMillis) : arrivals.getFirst();
     }
 
     List<BoundRequest.EndOffsetSample> listSamples(long nowMillis) {
-        if (nowMillis - startMillis < MIN_REPORTED_WAIT_MILLIS) {
-            return List.of();
-        }
-        return millisByEndOffset.entrySet().stream()
-                .map(sample -> new BoundRequest.EndOffsetSample(
-                        sample.getKey(), TimeUnit.MILLISECONDS.toNanos(nowMillis - sample.getValue())))
+        return arrivals.stream()
+                .map(arrival -> new BoundRequest.EndOffsetSample(
+                        arrival.endOffset(), TimeUnit.MILLISECONDS.toNanos(nowMillis - arrival.maxMillis())))
                 .toList();
+    }
+
+    private Arrival mergeAt(int index) {
+        return arrivals.get(index).mergeWith(arrivals.get(index + 1));
     }
 }

@@ -23,6 +23,7 @@ public final class PartitionWatermark {
     private final int partition;
     private final long latenessNanos;
     private final ArrivalCheck arrivalCheck;
+    private final LeadCheck leadCheck;
     private final Queue<SourcePoint> pendingAdvances =
             new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
     private List<SourcePoint> knownAdvances = List.of();
@@ -38,15 +39,17 @@ public final class PartitionWatermark {
         this.watermarkNanos = watermarkNanos;
         latenessNanos = table.latenessNanos();
         arrivalCheck = new ArrivalCheck(table, partition);
+        leadCheck = new LeadCheck(table, partition);
     }
 
     public long getNanos() {
         return watermarkNanos;
     }
 
-    /** Takes the recorded advances and arrival bounds. Applying an advance again has no effect. */
+    /** Takes the recorded advances, arrival bounds and clock leads. Applying an advance again has no effect. */
     public void setCatalog(Catalog catalog) {
         arrivalCheck.setCatalog(catalog);
+        leadCheck.setCatalog(catalog);
         List<SourcePoint> advances = catalog.getStream(table).advances();
         if (!advances.equals(knownAdvances)) {
             pendingAdvances.clear();
@@ -70,7 +73,13 @@ public final class PartitionWatermark {
 
     /** Takes a wall-clock time at which the next records already existed. */
     public void setClock(long nowNanos) {
+        setClock(nowNanos, 0);
+    }
+
+    /** Also takes that instant on the clock of the {@link EndOffsetHistory}. */
+    void setClock(long nowNanos, long elapsedMillis) {
         arrivalCheck.setClock(nowNanos);
+        leadCheck.setClock(nowNanos, elapsedMillis);
     }
 
     /** Applies the recorded advances that precede the record at {@code offset}. */
@@ -97,16 +106,21 @@ public final class PartitionWatermark {
             return kind;
         }
         RecordClassifier.Kind checked = arrivalCheck.checkRecord(kind, record, classifier, watermarkNanos);
-        long timeNanos = classifier.getTimeNanos();
-        if (checked == RecordClassifier.Kind.ROW) {
-            if (classifier.getMinTimeNanos() < watermarkNanos) {
-                return RecordClassifier.Kind.LATE;
-            }
-            raiseWatermark(subtractLateness(Math.min(timeNanos, classifier.getTimeCapNanos())));
-        } else if (checked == RecordClassifier.Kind.HEARTBEAT) {
-            raiseWatermark(Math.min(timeNanos, subtractLateness(classifier.getTimeCapNanos())));
+        if (checked != kind) {
+            return checked;
         }
-        return checked;
+        if (kind == RecordClassifier.Kind.ROW && classifier.getMinTimeNanos() < watermarkNanos) {
+            return RecordClassifier.Kind.LATE;
+        }
+        long timeNanos = classifier.computeCappedNanos(kind);
+        var _ = leadCheck.selectRange(record.getOffset());
+        if (computeWatermark(timeNanos) > watermarkNanos
+                && leadCheck.needsHigherLead(record, timeNanos, watermarkNanos)) {
+            return RecordClassifier.Kind.EARLY;
+        }
+        leadCheck.admitTime(timeNanos);
+        raiseWatermark(computeWatermark(timeNanos));
+        return kind;
     }
 
     /**
@@ -114,9 +128,9 @@ public final class PartitionWatermark {
      * firstRow}. Stops before one that may not remain a {@code ROW}, and returns the number of applied records.
      */
     int applyPunctualRows(long firstOffset, long[] times, int firstRow, int maxCount) {
-        long limitNanos = arrivalCheck.findLimitNanos(firstOffset);
-        int endCount =
-                Math.clamp(Math.min(nextAdvanceOffset, arrivalCheck.getRangeEndOffset()) - firstOffset, 0, maxCount);
+        long endOffset = Math.min(nextAdvanceOffset, leadCheck.selectRange(firstOffset));
+        long limitNanos = Math.min(arrivalCheck.findLimitNanos(firstOffset), leadCheck.getLimitNanos());
+        int endCount = Math.clamp(Math.min(endOffset, arrivalCheck.getRangeEndOffset()) - firstOffset, 0, maxCount);
         long maxTimeNanos = Long.MIN_VALUE;
         int count = 0;
         for (; count < endCount; count++) {
@@ -126,9 +140,21 @@ public final class PartitionWatermark {
             }
             maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
         }
-        arrivalCheck.admitTime(maxTimeNanos);
-        raiseWatermark(subtractLateness(maxTimeNanos));
+        if (count > 0) {
+            arrivalCheck.admitTime(maxTimeNanos);
+            leadCheck.admitTime(maxTimeNanos);
+            raiseWatermark(computeWatermark(maxTimeNanos));
+        }
         return count;
+    }
+
+    /** Returns {@code timeNanos} less the clock lead of the last {@link #applyRecord}, which returned {@code ROW}. */
+    public long subtractLead(long timeNanos) {
+        return leadCheck.subtractLead(timeNanos);
+    }
+
+    LeadCheck getLeadCheck() {
+        return leadCheck;
     }
 
     ArrivalCheck getArrivalCheck() {
@@ -137,6 +163,10 @@ public final class PartitionWatermark {
 
     private void raiseWatermark(long newWatermarkNanos) {
         watermarkNanos = Math.max(watermarkNanos, newWatermarkNanos);
+    }
+
+    private long computeWatermark(long timeNanos) {
+        return subtractLateness(leadCheck.subtractLead(timeNanos));
     }
 
     private long subtractLateness(long timeNanos) {

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.source;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Vector;
@@ -53,11 +55,13 @@ public final class RecordClassifier {
     private long timeCapNanos = Long.MAX_VALUE;
     private String detail = "";
 
-    /** What a record is. Only {@link PartitionWatermark} finds it late or undecided. The last three kinds are rejected. */
+    /** What a record is. Only {@link PartitionWatermark} finds it late, early or undecided. The last three kinds are rejected. */
     public enum Kind {
         ROW,
         HEARTBEAT,
         LATE,
+        /** It is a {@code ROW} or a heartbeat that is ahead of its arrival. It raises no watermark until it has a clock lead. */
+        EARLY,
         /** It is too far ahead of the local clock, and the catalog has no arrival bound for it yet. */
         UNDECIDED,
         /** It names a writer schema about which the {@link SchemaHistory} says nothing yet. */
@@ -142,7 +146,7 @@ public final class RecordClassifier {
         int index = nextIndex++;
         rowCount = decoder.getRowCount(index);
         if (record.getValueLength() < 0) {
-            return classifyHeartbeat(record);
+            return classifyHeartbeat(partition, record);
         }
         if (record.getValueLength() > MAX_VALUE_BYTES) {
             return rejectRecord(
@@ -168,7 +172,7 @@ public final class RecordClassifier {
         if (rowCount > 1) {
             kind = checkAllRows(partition, columns, row);
         }
-        return kind == Kind.ROW ? checkLogTimestamp(record, kind) : kind;
+        return kind == Kind.ROW ? checkLogTimestamp(partition, record, kind) : kind;
     }
 
     /**
@@ -186,7 +190,7 @@ public final class RecordClassifier {
         while (count < validCount
                 && Integer.compareUnsigned(record.getValueLength(), MAX_ORDINARY_BYTES) <= 0
                 && record.getOffset() == firstOffset + count
-                && (!usesLogTimestamp || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos)) {
+                && (!usesLogTimestamp || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos || lacksTimestamp(partition, record))) {
             if (++count < validCount) {
                 record.advance();
             }
@@ -223,6 +227,11 @@ public final class RecordClassifier {
     /** Returns the largest event time by which the last row or heartbeat may advance the watermark. */
     public long getTimeCapNanos() {
         return timeCapNanos;
+    }
+
+    /** Returns the time that the last row or heartbeat, as given by {@code kind}, counts as. The watermark follows it by the lateness. */
+    public long computeCappedNanos(Kind kind) {
+        return Math.min(addSaturated(timeNanos, kind == Kind.ROW ? 0 : table.latenessNanos()), timeCapNanos);
     }
 
     /** Returns why the last record was rejected. */
@@ -267,7 +276,7 @@ public final class RecordClassifier {
         return kind;
     }
 
-    private Kind classifyHeartbeat(RecordCursor record) {
+    private Kind classifyHeartbeat(int partition, RecordCursor record) {
         ByteSlice header = record.findHeader(HEARTBEAT_HEADER);
         if (header == null) {
             return rejectRecord(
@@ -280,11 +289,12 @@ public final class RecordClassifier {
             return rejectRecord(
                     Kind.INVALID_RECORD, "the " + HEARTBEAT_HEADER + " header is not an ISO-8601 timestamp");
         }
-        return checkLogTimestamp(record, Kind.HEARTBEAT);
+        return checkLogTimestamp(partition, record, Kind.HEARTBEAT);
     }
 
-    private Kind checkLogTimestamp(RecordCursor record, Kind kind) {
-        if (!usesLogTimestamp) {
+    private Kind checkLogTimestamp(int partition, RecordCursor record, Kind kind) {
+        timeCapNanos = Long.MAX_VALUE;
+        if (!usesLogTimestamp || lacksTimestamp(partition, record)) {
             return kind;
         }
         long logNanos = getLogNanos(record);
@@ -296,6 +306,10 @@ public final class RecordClassifier {
         }
         timeCapNanos = logNanos + NANOS_PER_MILLI;
         return kind;
+    }
+
+    private boolean lacksTimestamp(int partition, RecordCursor record) {
+        return !record.hasTimestamp() && !history.requiresTimestamp(partition, record.getOffset());
     }
 
     private static long getLogNanos(RecordCursor record) {

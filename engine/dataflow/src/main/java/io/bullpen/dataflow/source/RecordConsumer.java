@@ -60,7 +60,6 @@ final class RecordConsumer {
         maxFetchedTimeNanos = Long.MIN_VALUE;
         sequences.checkRange(partition.getIndex(), fetched.nextOffset());
         RecordCursor record = fetched.records();
-        partition.getWatermark().setClock(clock.getEpochNanos());
         for (long offset = partition.getPoint().offset(); ; offset = record.getOffset() + 1) {
             if (!record.advanceTo(
                     sharedDecoding == null ? offset : acceptSharedRuns(sharedDecoding, partition, offset))) {
@@ -116,9 +115,9 @@ final class RecordConsumer {
             } else if (kind == RecordClassifier.Kind.LATE) {
                 sideOutputs.addLate(partition, record, classifier.getMinTimeNanos());
                 lateCount++;
-            } else if (kind == RecordClassifier.Kind.UNDECIDED) {
+            } else if (kind == RecordClassifier.Kind.UNDECIDED || kind == RecordClassifier.Kind.EARLY) {
                 undecidedOffset = record.getOffset();
-                partition.awaitBound();
+                partition.awaitDecision(kind, clock.getElapsedMillis());
                 break;
             } else if (kind == RecordClassifier.Kind.UNKNOWN_SCHEMA) {
                 undecidedOffset = record.getOffset();

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.dataflow.protocol.BoundRequest;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The read offset and the watermark of one source partition. */
 final class SourcePartition {
+    /** A shorter wait is answered with the current time, so that its bound can extend the last one. */
+    private static final int MIN_SAMPLED_WAIT_MILLIS = 2000;
+
     private final String table;
     private final int index;
     private final PartitionWatermark watermark;
@@ -32,8 +36,10 @@ final class SourcePartition {
     private int lastLeaderEpoch = ReadPosition.UNKNOWN_EPOCH;
     private long lastFingerprint = ReadPosition.UNKNOWN_FINGERPRINT;
     private long endOffset;
-    private boolean awaitingBound;
-    private @Nullable EndOffsetHistory endOffsetHistory;
+    /** {@code UNDECIDED} or {@code EARLY} if the next record waits for an arrival bound or a clock lead. */
+    private RecordClassifier.@Nullable Kind waitingKind;
+
+    private long waitStartMillis;
     private List<Integer> awaitedSchemaIds = List.of();
     private OffsetRange scannedOffsets;
     private RecordCounts counts;
@@ -70,9 +76,9 @@ final class SourcePartition {
         return watermark;
     }
 
-    /** Returns true if the next record cannot be classified until the catalog has an arrival bound or a schema for it. */
+    /** Returns true if the next record cannot be classified until the catalog has an arrival bound, a clock lead or a schema for it. */
     boolean isAwaitingCatalog() {
-        return awaitingBound || !awaitedSchemaIds.isEmpty();
+        return waitingKind != null || !awaitedSchemaIds.isEmpty();
     }
 
     /** Returns the next offset to read, with the watermark and the counts before it. */
@@ -97,9 +103,23 @@ final class SourcePartition {
         watermark.setRequirement(catalog, dataflowId);
         watermark.setCatalog(catalog);
         watermark.applyAdvances(nextOffset);
-        awaitingBound = awaitingBound && !watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos());
-        if (!awaitingBound) {
-            endOffsetHistory = null;
+        updateWait();
+    }
+
+    /** Takes the time by which the next records are checked. A corrected clock can end the wait for a clock lead. */
+    void setClock(long nowNanos, long elapsedMillis) {
+        watermark.setClock(nowNanos, elapsedMillis);
+        updateWait();
+    }
+
+    private void updateWait() {
+        if (waitingKind == RecordClassifier.Kind.UNDECIDED
+                && watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos())) {
+            waitingKind = null;
+        } else if (waitingKind == RecordClassifier.Kind.EARLY
+                && !watermark.getLeadCheck().isAhead(nextOffset, watermark.getNanos())) {
+            watermark.getLeadCheck().onIncrease();
+            waitingKind = null;
         }
     }
 
@@ -116,21 +136,18 @@ final class SourcePartition {
         awaitedSchemaIds = List.of();
     }
 
-    void awaitBound() {
-        awaitingBound = true;
+    void awaitDecision(RecordClassifier.Kind kind, long nowMillis) {
+        waitingKind = kind;
+        waitStartMillis = nowMillis;
     }
 
-    boolean needsEndOffsetSample(long nowMillis) {
-        return endOffsetHistory != null && endOffsetHistory.isSampleDue(nowMillis);
+    /** Returns true if no fetch shows when the next records arrive. */
+    boolean needsEndOffsetSamples() {
+        return waitingKind != null;
     }
 
-    /** Has no effect unless this partition awaits an arrival bound. */
-    void addEndOffsetSample(long sampledOffset, long nowMillis) {
-        if (endOffsetHistory != null) {
-            endOffsetHistory.addSample(sampledOffset, nowMillis);
-        } else if (awaitingBound) {
-            endOffsetHistory = new EndOffsetHistory(sampledOffset, nowMillis);
-        }
+    EndOffsetHistory getEndOffsetHistory() {
+        return watermark.getLeadCheck().getHistory();
     }
 
     /** Records a fetch that began at {@code start} and whose accepted rows have at most {@code maxTimeNanos}. */
@@ -169,8 +186,8 @@ final class SourcePartition {
         inheritedPoint = point;
     }
 
-    TaskStatus.PartitionStatus sampleStatus(Scheduler clock) {
-        long nowMillis = clock.getElapsedMillis();
+    TaskStatus.PartitionStatus sampleStatus(long nowNanos, long nowMillis) {
+        setClock(nowNanos, nowMillis);
         monitor.addSample(getPoint(), nowMillis);
         return new TaskStatus.PartitionStatus(
                 table,
@@ -181,12 +198,18 @@ final class SourcePartition {
                 nowMillis - monitor.getLastAdvanceMillis(),
                 reachability.measureReachableMillis(nowMillis),
                 monitor.computeOutcomes(counts, lastRejection),
-                endOffsetHistory != null
-                        ? watermark
-                                .getArrivalCheck()
-                                .createRequest(clock.getEpochNanos(), endOffsetHistory.listSamples(nowMillis))
-                        : null,
+                waitingKind == RecordClassifier.Kind.UNDECIDED ? createBoundRequest(nowNanos, nowMillis) : null,
+                waitingKind == RecordClassifier.Kind.EARLY
+                        ? watermark.getLeadCheck().requestIncrease(nextOffset, waitStartMillis)
+                        : watermark.getLeadCheck().findDecrease(nextOffset),
                 awaitedSchemaIds,
                 awaitedSchemaIds.isEmpty() ? null : scannedOffsets);
+    }
+
+    private BoundRequest createBoundRequest(long nowNanos, long nowMillis) {
+        boolean sampled = nowMillis - waitStartMillis >= MIN_SAMPLED_WAIT_MILLIS;
+        return watermark
+                .getArrivalCheck()
+                .createRequest(nowNanos, sampled ? getEndOffsetHistory().listSamples(nowMillis) : List.of());
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import java.util.stream.Stream;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -48,6 +49,7 @@ public final class SourceReader {
     private static final long MAX_THROTTLED_LEAD_NANOS = 1_000_000_000;
 
     private static final int QUOTA_CHECK_MILLIS = 1000;
+    private static final int END_OFFSET_SAMPLE_MILLIS = 250;
 
     /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
     private static final int HEAVY_BACKLOG_DIVISOR = 16;
@@ -69,6 +71,7 @@ public final class SourceReader {
     private final RecordConsumer consumer;
     private final QuotaBackoff catchUpBackoff;
     private final SharedDecoding sharedDecoding;
+    private final PartitionCountGuard partitionCountGuard;
     private @Nullable FallbackReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
@@ -104,6 +107,7 @@ public final class SourceReader {
         this.sink = sink;
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
+        partitionCountGuard = new PartitionCountGuard(stream);
         sharedDecoding = new SharedDecoding(stream, host.getSettings().maxFetchBytes());
         sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
         inheritPositions(task.getGeneration().recovery());
@@ -113,10 +117,8 @@ public final class SourceReader {
                 store,
                 task.dataflow().listTables().size());
         catchUpBackoff = new QuotaBackoff(host.getLog());
-        scope.schedulePeriodically(QUOTA_CHECK_MILLIS, () -> {
-            tryFetch();
-            sampleEndOffsets();
-        });
+        scope.schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
+        scope.schedulePeriodically(END_OFFSET_SAMPLE_MILLIS, this::sampleEndOffsets);
         consumer = new RecordConsumer(
                 task.getCheckpoint().position(),
                 scope,
@@ -205,7 +207,7 @@ public final class SourceReader {
     List<TaskStatus.PartitionStatus> sampleStatus() {
 
         return partitions.stream()
-                .map(partition -> partition.sampleStatus(scope))
+                .map(partition -> partition.sampleStatus(host.getClusterNanos(), scope.getElapsedMillis()))
                 .toList();
     }
 
@@ -239,24 +241,40 @@ public final class SourceReader {
                                         / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
                 .toList();
 
-        CompletableFuture<List<FetchedRecords>> fetch = getReader().fetch(requests, FETCH_WAIT_MILLIS);
+        CompletableFuture<List<FetchedRecords>> fetch = fetchConfirmed(requests);
         scope.whenDone(
                 heavyPartition == null
                         ? fetch
                         : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
-                results -> onFetched(selected, results),
+                results -> {
+                    for (int index = 0; index < selected.size(); index++) {
+                        selected.get(index).getEndOffsetHistory().addSample(results.get(index).endOffset(), fetchStartMillis, scope.getElapsedMillis());
+                    }
+                    onFetched(selected, results);
+                },
                 this::onFetchFailure);
     }
 
-    /** Extends the {@link EndOffsetHistory} of the partitions that await a bound. The next period repeats a failed request. */
+    private CompletableFuture<List<FetchedRecords>> fetchConfirmed(List<PartitionFetch> requests) {
+        FallbackReader source = getReader();
+        CompletableFuture<List<FetchedRecords>> fetch = source.fetch(requests, FETCH_WAIT_MILLIS);
+        return requests.getFirst().partition().index() == PartitionCountGuard.GUARDED_PARTITION
+                ? fetch.thenCompose(results -> partitionCountGuard
+                        .confirmRecords(source, requests.getFirst(), results.getFirst())
+                        .thenApply(first -> Stream.concat(Stream.of(first), results.stream().skip(1)).toList()))
+                : fetch;
+    }
+
+    /** Extends the {@link EndOffsetHistory} of the partitions that await a bound or a lead. The next period repeats a failed request. */
     private void sampleEndOffsets() {
         List<SourcePartition> due = partitions.stream()
-                .filter(partition -> partition.needsEndOffsetSample(scope.getElapsedMillis()))
+                .filter(SourcePartition::needsEndOffsetSamples)
                 .toList();
         if (samplingEndOffsets || due.isEmpty()) {
             return;
         }
         samplingEndOffsets = true;
+        long requestMillis = scope.getElapsedMillis();
         scope.whenDone(
                 host.getLog().listAvailableOffsets(stream.table().topic()),
                 retained -> {
@@ -264,7 +282,7 @@ public final class SourceReader {
                     for (SourcePartition partition : due) {
                         OffsetRange range = retained.get(partition.getIndex());
                         if (range != null) {
-                            partition.addEndOffsetSample(range.end(), scope.getElapsedMillis());
+                            partition.getEndOffsetHistory().addSample(range.end(), requestMillis, scope.getElapsedMillis());
                         }
                     }
                 },
@@ -378,6 +396,7 @@ public final class SourceReader {
         boolean behind = false;
         for (int index = 0; index < selected.size(); index++) {
             FetchedRecords fetched = results.get(index);
+            selected.get(index).setClock(host.getClusterNanos(), scope.getElapsedMillis());
             behind |= selected.get(index).getPoint().offset() < fetched.nextOffset()
                     && fetched.nextOffset() < fetched.endOffset();
             consumeRecords(
@@ -409,7 +428,6 @@ public final class SourceReader {
                 partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
         partition.finishFetch(start, consumer.getMaxTimeNanos(), consumed);
-        partition.addEndOffsetSample(fetched.endOffset(), scope.getElapsedMillis());
         sink.setReadPosition(input.toPartitionId(partition.getIndex()), partition.getReadPosition());
         if (newEpoch) {
             storeEpoch(partition, fetched.lastLeaderEpoch());

@@ -75,8 +75,7 @@ public final class Membership {
                 member.getDetector().onProbe();
                 sender.accept(
                         member.getAddress(),
-                        new NodeMessage.Probe(
-                                clock.getElapsedMillis(),
+                        new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(),
                                 benchmarksAll || member.getSpeed().isSlow()));
                 member.unlinkedPeers.forEach(peer -> sender.accept(
                         member.getAddress(),
@@ -90,7 +89,7 @@ public final class Membership {
             member.getDetector().onProbeReply();
             if (member.getSpeed().addRoundTrip(clock.getElapsedMillis() - reply.probeMillis())) {
                 sender.accept(
-                        member.getAddress(), new NodeMessage.Probe(clock.getElapsedMillis(), /* benchmark= */ false));
+                        member.getAddress(), new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), /* benchmark= */ false));
             }
         });
     }

@@ -81,9 +81,10 @@ public sealed interface NodeMessage {
      * Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show.
      *
      * @param elapsedMillis the leader's monotonic clock
+     * @param epochMillis the leader's wall clock
      * @param benchmark true if the next heartbeats must show the worker's speed, even if it is idle
      */
-    record Probe(long elapsedMillis, boolean benchmark) implements NodeMessage {}
+    record Probe(long elapsedMillis, long epochMillis, boolean benchmark) implements NodeMessage {}
 
     /** Answers the {@link Probe} of {@code probeMillis}, with the time of the worker's clock. */
     record ProbeReply(WorkerIdentity worker, long probeMillis, long epochMillis) implements NodeMessage {}

@@ -1,5 +1,9 @@
 package io.bullpen.cluster.source;
 
+import java.util.TreeMap;
+import io.bullpen.dataflow.protocol.LeadRequest;
+import io.bullpen.catalog.ClockLeads;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -25,11 +29,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Records an {@link ArrivalBound} when a reader stops at a record that is too far ahead of its clock. All readers of the
- * stream are held meanwhile, so the bound rejects nothing that one of them has already accepted.
+ * Records an {@link ArrivalBound} when a reader stops at a record that is too far ahead of its clock, and the {@link ClockLead}s
+ * that readers request. All readers of the stream are held meanwhile, so neither changes what one of them has already consumed.
  */
 public final class ArrivalRecorder {
     private static final int POLL_MILLIS = 50;
+
+    /** A worker whose clock is further behind has not had the leader's last probe, which corrects it. */
+    private static final long MAX_CLOCK_LAG_NANOS = 1_000_000_000;
 
     private final ClusterControl control;
     private final LogService log;
@@ -50,7 +57,7 @@ public final class ArrivalRecorder {
                     .flatMap(dataflow -> dataflow.listCopies().stream()
                             .flatMap(copy -> control.getStatus().listTasks(dataflow, copy).stream()))
                     .flatMap(task -> task.partitions().stream())
-                    .filter(reader -> isWaiting(catalog, reader))
+                    .filter(reader -> isWaiting(catalog, reader) || requestsLead(catalog, reader))
                     .map(reader -> catalog.getStream(reader.table()).table())
                     .filter(table -> !updatesByTable.containsKey(table))
                     .forEachOrdered(table -> updatesByTable.put(table, recordBounds(table)));
@@ -75,9 +82,47 @@ public final class ArrivalRecorder {
                                     offsets.get(partition).end()))
                             .flatMap(List::stream)
                             .toList();
-                    return CompletableFuture.completedFuture(
-                            List.of(new CatalogChange.AddArrivalBounds(table.name(), bounds)));
+                    return CompletableFuture.completedFuture(List.of(
+                            new CatalogChange.AddArrivalBounds(table.name(), bounds),
+                            chooseLeads(catalog, table.name(), new TreeMap<>(readersByPartition))));
                 }));
+    }
+
+    /** Answers the first request of each partition, whose readers are in offset order. */
+    private CatalogChange chooseLeads(
+            Catalog catalog, String table, Map<Integer, List<TaskStatus.PartitionStatus>> readersByPartition) {
+        List<ClockLead> leads = new ArrayList<>();
+        Map<Integer, Long> decidedOffsets = new TreeMap<>();
+        readersByPartition.forEach((partition, readers) -> readers.stream()
+                .filter(reader -> requestsLead(catalog, reader))
+                .map(reader -> Objects.requireNonNull(reader.leadRequest()))
+                .findFirst()
+                .ifPresent(request -> {
+                    long unreadOffset = readers.getLast().nextOffset();
+                    if (!request.increase()) {
+                        leads.add(request.lead().withOffsets(unreadOffset, Long.MAX_VALUE));
+                    } else if (request.lead().offsets().start() < unreadOffset) {
+                        decidedOffsets.put(partition, unreadOffset);
+                    } else {
+                        leads.addAll(catalog.getStream(table).getClockLeads(partition).listIncreases(request.lead()));
+                    }
+                }));
+        return new CatalogChange.SetClockLeads(table, leads, decidedOffsets);
+    }
+
+    private boolean requestsLead(Catalog catalog, TaskStatus.PartitionStatus reader) {
+        LeadRequest request = reader.leadRequest();
+        if (request == null || request.clockNanos() < term.getEpochNanos() - MAX_CLOCK_LAG_NANOS) {
+            return false;
+        }
+        // A status can be older than the transaction that has answered it.
+        ClockLeads recorded = catalog.getStream(reader.table()).getClockLeads(reader.partition());
+        boolean answered = request.increase()
+                ? recorded.findLead(reader.nextOffset()).leadNanos() >= request.lead().leadNanos()
+                : recorded.getOpenLeadNanos() <= request.lead().leadNanos();
+        return !answered
+                && !ReadFrontier.ofLeads(catalog, reader.table(), reader.partition())
+                        .hasPassed(reader.nextOffset(), reader.watermarkNanos());
     }
 
     static List<TaskStatus.PartitionStatus> listHeldReaders(

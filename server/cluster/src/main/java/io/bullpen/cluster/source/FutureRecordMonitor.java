@@ -1,5 +1,12 @@
 package io.bullpen.cluster.source;
 
+import java.util.stream.LongStream;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.Objects;
+import io.bullpen.catalog.LeadPolicy;
+import io.bullpen.catalog.ClockLeads;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
@@ -30,11 +37,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Records an {@link ArrivalBound} for a record that is dated in the future and that no reader reaches, because its table has no
+ * Records an {@link ArrivalBound} or a {@link ClockLead} for a record that is dated in the future and that no reader reaches, because its table has no
  * running query or its readers are behind. Once its time has passed, nothing would show that it was early.
  */
 public final class FutureRecordMonitor {
-    private static final int POLL_MILLIS = 2000;
+    /** A table without readers is searched at this interval, and a record that is ahead by less can be missed. */
+    private static final int POLL_MILLIS = 250;
+
+    /** The interval of the search for arrival bounds, and of both searches while readers run. */
+    private static final int SLOW_POLL_MILLIS = 2000;
+
     private static final int MAX_PENDING_COUNT = 256;
 
     private final ClusterControl control;
@@ -79,11 +91,14 @@ public final class FutureRecordMonitor {
         private final String table;
         private final FutureRecordSearch search;
         private final NavigableMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
+        private final List<ClockLead> pendingLeads = new ArrayList<>();
+        private final Map<Integer, Long> lastLeadMillisByPartition = new HashMap<>();
+        private long nextSlowPollMillis = Long.MIN_VALUE;
 
         StreamMonitor(StreamEntry stream) {
             this.stream = stream;
             table = stream.table().name();
-            search = new FutureRecordSearch(log, scanThread, stream);
+            search = new FutureRecordSearch(log, scanThread, () -> control.raiseToWorkerClock(term.getEpochNanos()), stream);
         }
 
         boolean isCurrent(Catalog catalog) {
@@ -95,32 +110,62 @@ public final class FutureRecordMonitor {
 
         /** While readers run, an observation waits for the next poll: one that keeps up requests a bound that can extend the last. */
         CompletableFuture<?> checkStream() {
-            Long skewNanos = stream.table().maxFutureSkewNanos();
-            if (skewNanos == null || control.findWorkerClockNanos().isEmpty()) {
+            boolean slowPoll = term.getElapsedMillis() >= nextSlowPollMillis;
+            if (stream.table().maxFutureSkewNanos() == null
+                    || control.findWorkerClockNanos().isEmpty()
+                    || (hasReaders() && !slowPoll)) {
                 return CompletableFuture.allOf();
             }
+            if (slowPoll) {
+                nextSlowPollMillis = term.getElapsedMillis() + SLOW_POLL_MILLIS;
+            }
             return hasReaders()
-                    ? recordPending().thenComposeAsync(_ -> observeRecords(skewNanos), term)
-                    : observeRecords(skewNanos).thenComposeAsync(_ -> recordPending(), term);
+                    ? recordPending().thenComposeAsync(_ -> observeRecords(slowPoll), term)
+                    : observeRecords(slowPoll).thenComposeAsync(_ -> recordPending(), term);
         }
 
-        private CompletableFuture<Void> observeRecords(long skewNanos) {
-            long limitMillis = TimeUnit.NANOSECONDS.toMillis(control.raiseToWorkerClock(term.getEpochNanos()))
-                    + TimeUnit.NANOSECONDS.toMillis(skewNanos);
+        private CompletableFuture<Void> observeRecords(boolean includesBounds) {
             Catalog catalog = control.getCatalog();
-            ClusterStatus status = control.getStatus();
-            return search.findOffsets(limitMillis, partition -> findScanStart(catalog, status, partition))
+            if (!isCurrent(catalog)) {
+                return CompletableFuture.allOf();
+            }
+            List<SourcePoint> readers = listReaders(catalog, control.getStatus());
+            search.skipBoundedRecords(partition -> findReadOffset(ReadFrontier.of(catalog, table, partition), partition, readers));
+            return search.findLeads(
+                            catalog.getStream(table),
+                            partition -> findReadOffset(ReadFrontier.ofLeads(catalog, table, partition), partition, readers))
+                    .thenAcceptAsync(found -> found.forEach(leads -> addLeads(catalog, leads)), term)
+                    .exceptionally(_ -> null)
+                    .thenComposeAsync(
+                            _ -> includesBounds ? observeUnbounded(catalog) : CompletableFuture.allOf(), term);
+        }
+
+        /** A record that gets no arrival bound for lack of capacity needs a lead instead. Readers see what was too much to fetch. */
+        private void addLeads(Catalog catalog, FutureRecordSearch.Leads found) {
+            int partition = found.partition();
+            var policy = new LeadPolicy(catalog.getStream(table), partition);
+            Stream.of(
+                            found.withinSkew(),
+                            hasCapacity(catalog, partition, 4) ? null : found.beyondSkew(),
+                            hasReaders() ? null : found.unfetched())
+                    .filter(Objects::nonNull)
+                    .forEachOrdered(observed -> {
+                        long nowMillis = term.getElapsedMillis();
+                        Long lastMillis = lastLeadMillisByPartition.put(partition, nowMillis);
+                        long quietMillis = lastMillis == null ? Long.MAX_VALUE : nowMillis - lastMillis;
+                        if (pendingLeads.size() < MAX_PENDING_COUNT * stream.partitionCount()) {
+                            pendingLeads.add(policy.chooseLead(observed, observed.offsets().end(), quietMillis));
+                        }
+                    });
+        }
+
+        /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
+        private CompletableFuture<Void> observeUnbounded(Catalog catalog) {
+            return search.findUnboundedOffsets(partition -> hasCapacity(catalog, partition, 4))
                     .thenCompose(found -> found.isEmpty()
                             ? CompletableFuture.allOf()
                             : log.listAvailableOffsets(stream.table().topic())
                                     .thenAcceptAsync(retained -> addObservations(found, retained), term));
-        }
-
-        /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
-        private long findScanStart(Catalog catalog, ClusterStatus status, int partition) {
-            return hasCapacity(catalog, partition, 4)
-                    ? findReadOffset(catalog, partition, listReaders(catalog, status))
-                    : Long.MAX_VALUE;
         }
 
         private void addObservations(Map<Integer, Long> futureOffsets, Map<Integer, OffsetRange> retained) {
@@ -137,21 +182,24 @@ public final class FutureRecordMonitor {
         /** Keeps the observations during a recovery, in which the readers cannot be held, and those of a partition whose scan fails. */
         private CompletableFuture<Void> recordPending() {
             Catalog catalog = control.getCatalog();
-            if (pendingByPartition.isEmpty() || !isCurrent(catalog)) {
+            if (listPendingPartitions().isEmpty() || !isCurrent(catalog)) {
                 return CompletableFuture.allOf();
             }
             ClusterStatus status = control.getStatus();
             List<SourcePoint> readers = listReaders(catalog, status);
             pendingByPartition.keySet().removeIf(partition -> !hasCapacity(catalog, partition, 2));
             pendingByPartition.forEach((partition, pending) -> {
-                long readOffset = findReadOffset(catalog, partition, readers);
+                long readOffset = findReadOffset(ReadFrontier.of(catalog, table, partition), partition, readers);
                 pending.removeIf(observation -> observation.futureOffset() < readOffset);
             });
             pendingByPartition.values().removeIf(List::isEmpty);
+            // A reader that has reached the first record of a lead has judged it, and judges the others.
+            pendingLeads.removeIf(lead -> lead.offsets().start()
+                    < findReadOffset(ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), readers));
             boolean hasReaders = hasReaders();
-            if (pendingByPartition.keySet().stream()
+            if (listPendingPartitions().stream()
                             .allMatch(partition ->
-                                    hasReaders && findUnreadOffset(catalog, partition, readers) == Long.MAX_VALUE)
+                                    hasReaders && findUnreadOffset(ReadFrontier.of(catalog, table, partition), partition, readers) == Long.MAX_VALUE)
                     || !catalog.listDataflows(table).stream()
                             .allMatch(dataflow -> status.isRunning(dataflow)
                                     || dataflow.isStopped()
@@ -170,7 +218,18 @@ public final class FutureRecordMonitor {
                                                     : CompletableFuture.completedFuture(catalog)))
                                     : CompletableFuture.allOf(),
                             term)
-                    .thenRunAsync(() -> pendingByPartition.keySet().retainAll(failedPartitions), term);
+                    .thenRunAsync(
+                            () -> {
+                                pendingByPartition.keySet().retainAll(failedPartitions);
+                                pendingLeads.removeIf(lead -> !failedPartitions.contains(lead.partition()));
+                            },
+                            term);
+        }
+
+        private SortedSet<Integer> listPendingPartitions() {
+            SortedSet<Integer> partitions = new TreeSet<>(pendingByPartition.keySet());
+            pendingLeads.forEach(lead -> partitions.add(lead.partition()));
+            return partitions;
         }
 
         private CompletableFuture<List<SourcePoint>> scanFrontiers(
@@ -178,12 +237,19 @@ public final class FutureRecordMonitor {
             List<SourcePoint> points = new ArrayList<>();
             CompletableFuture<?> scans = CompletableFuture.allOf();
             if (!hasReaders) {
-                for (Map.Entry<Integer, List<Observation>> pending : pendingByPartition.entrySet()) {
-                    var scan = new FrontierScan(log, scanThread, namespace, catalog, table, pending.getKey());
-                    long endOffset = pending.getValue().getLast().endOffset();
+                for (int partition : listPendingPartitions()) {
+                    var scan = new FrontierScan(log, scanThread, namespace, catalog, table, partition);
+                    long endOffset = LongStream.concat(
+                                    pendingByPartition.getOrDefault(partition, List.of()).stream()
+                                            .mapToLong(Observation::endOffset),
+                                    pendingLeads.stream()
+                                            .filter(lead -> lead.partition() == partition)
+                                            .mapToLong(lead -> lead.offsets().start() + 1))
+                            .max()
+                            .orElseThrow();
                     scans = scans.thenCompose(_ -> scan.findPoint(endOffset))
                             .thenApply(points::add)
-                            .exceptionally(_ -> failedPartitions.add(pending.getKey()));
+                            .exceptionally(_ -> failedPartitions.add(partition));
                 }
             }
             return scans.thenApply(_ -> points);
@@ -199,11 +265,22 @@ public final class FutureRecordMonitor {
                         .toList();
                 List<SourcePoint> points = Stream.concat(
                                 scannedPoints.stream(), readers.stream().map(FutureRecordMonitor::toPoint))
-                        .filter(point -> !deferredPartitions.contains(point.partition()))
                         .toList();
-                List<ArrivalBound> bounds = isCurrent(catalog) ? createBounds(catalog, points) : List.of();
+                if (!isCurrent(catalog)) {
+                    return CompletableFuture.completedFuture(List.of());
+                }
+                List<ArrivalBound> bounds = createBounds(
+                        catalog,
+                        points.stream()
+                                .filter(point -> !deferredPartitions.contains(point.partition()))
+                                .toList());
+                List<ClockLead> leads = createLeads(catalog, points);
                 return CompletableFuture.completedFuture(
-                        bounds.isEmpty() ? List.of() : List.of(new CatalogChange.AddArrivalBounds(table, bounds)));
+                        bounds.isEmpty() && leads.isEmpty()
+                                ? List.of()
+                                : List.of(
+                                        new CatalogChange.AddArrivalBounds(table, bounds),
+                                        new CatalogChange.SetClockLeads(table, leads, Map.of())));
             });
         }
 
@@ -221,7 +298,7 @@ public final class FutureRecordMonitor {
         private List<ArrivalBound> createBounds(Catalog catalog, List<SourcePoint> points) {
             List<ArrivalBound> bounds = new ArrayList<>();
             pendingByPartition.forEach((partition, pending) -> {
-                long startOffset = findUnreadOffset(catalog, partition, points);
+                long startOffset = findUnreadOffset(ReadFrontier.of(catalog, table, partition), partition, points);
                 for (Observation observation : pending) {
                     if (observation.futureOffset() >= startOffset) {
                         bounds.add(new ArrivalBound(
@@ -233,6 +310,23 @@ public final class FutureRecordMonitor {
                 }
             });
             return bounds;
+        }
+
+        private List<ClockLead> createLeads(Catalog catalog, List<SourcePoint> points) {
+            List<ClockLead> increases = new ArrayList<>();
+            for (int partition : listPendingPartitions()) {
+                long startOffset = findUnreadOffset(ReadFrontier.ofLeads(catalog, table, partition), partition, points);
+                ClockLeads leads = catalog.getStream(table).getClockLeads(partition);
+                for (ClockLead lead : pendingLeads) {
+                    if (lead.partition() == partition && lead.offsets().start() >= startOffset) {
+                        for (ClockLead increase : leads.listIncreases(lead)) {
+                            increases.add(increase);
+                            leads = leads.withLead(increase);
+                        }
+                    }
+                }
+            }
+            return increases;
         }
 
         private boolean hasReaders() {
@@ -254,26 +348,22 @@ public final class FutureRecordMonitor {
                             < ArrivalBounds.computeMaxCount(latest.partitionCount()) / limitDivisor;
         }
 
-        /** Returns the highest offset that the catalog or {@code points} show as read or bounded. */
-        private long findReadOffset(Catalog catalog, int partition, List<SourcePoint> points) {
-            return points.stream()
-                    .filter(point -> point.partition() == partition)
-                    .mapToLong(SourcePoint::offset)
-                    .reduce(ReadFrontier.of(catalog, table, partition).offset(), Math::max);
-        }
+    }
 
-        /**
-         * Returns the offset from which neither a current reader nor committed output depends on a record, or {@code Long.MAX_VALUE}
-         * if none of {@code points} has reached the watermark of that output.
-         */
-        private long findUnreadOffset(Catalog catalog, int partition, List<SourcePoint> points) {
-            ReadFrontier frontier = ReadFrontier.of(catalog, table, partition);
-            return points.stream()
-                    .filter(point -> point.partition() == partition)
-                    .max(Comparator.comparingLong(SourcePoint::offset))
-                    .filter(point -> !frontier.hasPassed(frontier.offset(), point.watermarkNanos()))
-                    .map(point -> Math.max(frontier.offset(), point.offset()))
-                    .orElse(Long.MAX_VALUE);
-        }
+    /** Returns the highest offset that {@code frontier} or {@code points} show as read or decided. */
+    private static long findReadOffset(ReadFrontier frontier, int partition, List<SourcePoint> points) {
+        return points.stream()
+                .filter(point -> point.partition() == partition)
+                .mapToLong(SourcePoint::offset)
+                .reduce(frontier.offset(), Math::max);
+    }
+
+    /** Returns {@link ReadFrontier#findUnreadOffset} for the furthest of {@code points}, or {@code Long.MAX_VALUE} without one. */
+    private static long findUnreadOffset(ReadFrontier frontier, int partition, List<SourcePoint> points) {
+        return points.stream()
+                .filter(point -> point.partition() == partition)
+                .max(Comparator.comparingLong(SourcePoint::offset))
+                .map(frontier::findUnreadOffset)
+                .orElse(Long.MAX_VALUE);
     }
 }

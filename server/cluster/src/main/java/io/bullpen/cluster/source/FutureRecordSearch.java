@@ -1,6 +1,14 @@
 package io.bullpen.cluster.source;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.function.IntPredicate;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
@@ -11,18 +19,21 @@ import io.bullpen.environment.log.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the records of one stream whose log timestamps are more than {@code 'max-future-skew'} in the future. The timestamp index
- * returns only the first of a partition. Where that one needs no bound any more, the unread records after it are fetched.
+ * Finds the records of one stream whose log timestamps are in the future. The timestamp index returns only the first of a partition,
+ * so the unread records from there on are fetched. Calls must not overlap.
  */
 public final class FutureRecordSearch {
     /** A record that the index does not return is reported this long before it comes within the skew, so that bounds are few. */
@@ -32,127 +43,227 @@ public final class FutureRecordSearch {
 
     private final LogService log;
     private final Executor executor;
+    private final LongSupplier clockNanos;
     private final String topic;
     private final String topicId;
+    private final long skewNanos;
     private final Map<Integer, ScannedRecords> scansByPartition = new ConcurrentHashMap<>();
 
-    /** Of the future records that were fetched below {@code endOffset}, the last offset and the lowest timestamp. */
+    /** By partition, a time before the arrival of the future records that no search has seen. */
+    private final Map<Integer, Long> minArrivalNanosByPartition = new ConcurrentHashMap<>();
+
+    /** Of the records beyond the skew that were fetched below {@code endOffset}, the last offset and the lowest timestamp. */
     private record ScannedRecords(long endOffset, long lastFutureOffset, long minFutureMillis) {
         static final ScannedRecords EMPTY = new ScannedRecords(0, -1, Long.MAX_VALUE);
     }
 
-    FutureRecordSearch(LogService log, Executor executor, StreamEntry stream) {
+    /**
+     * What one search has found in a partition.
+     *
+     * @param withinSkew covers the records that are ahead of their recorded lead, and that no arrival bound would reject
+     * @param beyondSkew covers those that a bound would reject
+     * @param unfetched covers the records that were too many to fetch
+     */
+    record Leads(
+            int partition,
+            @Nullable ClockLead withinSkew,
+            @Nullable ClockLead beyondSkew,
+            @Nullable ClockLead unfetched) {}
+
+    FutureRecordSearch(LogService log, Executor executor, LongSupplier clockNanos, StreamEntry stream) {
         this.log = log;
         this.executor = executor;
+        this.clockNanos = clockNanos;
         topic = stream.table().topic();
         topicId = stream.topicId();
+        skewNanos = Objects.requireNonNullElse(stream.table().maxFutureSkewNanos(), Long.MAX_VALUE);
     }
 
-    /**
-     * Returns, by partition, the last offset that needs a bound now. Calls must not overlap.
-     *
-     * @param limitMillis the current time plus the skew
-     * @param scanStarts returns the offset from which a partition may be fetched
-     */
-    CompletableFuture<Map<Integer, Long>> findOffsets(long limitMillis, IntToLongFunction scanStarts) {
-        return searchIndex(limitMillis + 1).thenCompose(first -> {
-            scansByPartition.keySet().retainAll(first.keySet());
-            if (first.isEmpty()) {
-                return CompletableFuture.completedFuture(first);
-            }
-            return searchIndex(limitMillis + LOOKAHEAD_MILLIS)
-                    .thenCombine(
-                            scanPartitions(first.keySet(), limitMillis, scanStarts)
-                                    .exceptionally(_ -> Map.of()),
-                            (second, scanned) -> Stream.of(first, second, scanned)
-                                    .flatMap(offsets -> offsets.entrySet().stream())
-                                    .collect(Collectors.toMap(
-                                            Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new)));
-        });
+    /** Returns the leads of the new future records. {@code scanStarts} returns the offset from which a partition is unread. */
+    CompletableFuture<List<Leads>> findLeads(StreamEntry stream, IntToLongFunction scanStarts) {
+        long startNanos = clockNanos.getAsLong();
+        long minLeadNanos = IntStream.range(0, stream.partitionCount())
+                .mapToLong(partition -> stream.getClockLeads(partition).getOpenLeadNanos() + ClockLead.TOLERANCE_NANOS)
+                .reduce(skewNanos, Math::min);
+        return log.findAvailableOffsets(topic, NANOSECONDS.toMillis(addSaturated(startNanos, minLeadNanos)) + 1)
+                .thenCompose(offsets -> {
+                    Map<Integer, Long> first = selectMatches(offsets);
+                    first.keySet().removeIf(partition -> partition >= stream.partitionCount());
+                    scansByPartition.keySet().retainAll(first.keySet());
+                    if (!first.isEmpty() && log.isQuotaExceeded()) {
+                        return CompletableFuture.completedFuture(List.of());
+                    }
+                    return scanPartitions(stream, first, scanStarts).thenApply(leads -> {
+                        offsets.keySet().forEach(partition -> minArrivalNanosByPartition.put(partition, startNanos));
+                        return leads;
+                    });
+                });
     }
 
-    private CompletableFuture<Map<Integer, Long>> searchIndex(long timestampMillis) {
-        return log.findAvailableOffsets(topic, timestampMillis).thenApply(offsets -> {
-            Map<Integer, Long> found = new TreeMap<>(offsets);
-            found.values().removeIf(offset -> offset == Long.MAX_VALUE);
-            return found;
-        });
+    /** Returns, by partition, the last offset that needs an arrival bound now. Must follow {@link #findLeads}. */
+    CompletableFuture<Map<Integer, Long>> findUnboundedOffsets(IntPredicate usesScan) {
+        long limitMillis = NANOSECONDS.toMillis(addSaturated(clockNanos.getAsLong(), skewNanos));
+        return log.findAvailableOffsets(topic, limitMillis + 1)
+                .thenApply(FutureRecordSearch::selectMatches)
+                .thenCompose(first -> first.isEmpty()
+                        ? CompletableFuture.completedFuture(first)
+                        : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
+                                .thenApply(second -> Stream.of(first, selectMatches(second), listDueOffsets(limitMillis, usesScan))
+                                        .flatMap(offsets -> offsets.entrySet().stream())
+                                        .collect(Collectors.toMap(
+                                                Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new))));
     }
 
-    private CompletableFuture<Map<Integer, Long>> scanPartitions(
-            Set<Integer> partitions, long limitMillis, IntToLongFunction scanStarts) {
+    private static Map<Integer, Long> selectMatches(Map<Integer, Long> offsets) {
+        Map<Integer, Long> found = new TreeMap<>(offsets);
+        found.values().removeIf(offset -> offset == Long.MAX_VALUE);
+        return found;
+    }
+
+    private CompletableFuture<List<Leads>> scanPartitions(
+            StreamEntry stream, Map<Integer, Long> firstOffsets, IntToLongFunction scanStarts) {
+        if (firstOffsets.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         return log.listAvailableOffsets(topic)
                 .thenComposeAsync(
                         retained -> {
                             List<PartitionFetch> requests = new ArrayList<>();
-                            for (int partition : partitions) {
+                            firstOffsets.forEach((partition, firstOffset) -> {
                                 OffsetRange range = retained.getOrDefault(partition, new OffsetRange(0, 0));
-                                long startOffset = Math.max(range.start(), scanStarts.applyAsLong(partition));
-                                ScannedRecords scanned = getScan(partition);
-                                if (scanned.lastFutureOffset() < startOffset) {
-                                    scansByPartition.put(
-                                            partition, new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE));
-                                }
-                                long offset = Math.max(startOffset, scanned.endOffset());
+                                long offset = Math.max(
+                                        Math.max(range.start(), firstOffset),
+                                        Math.max(
+                                                scanStarts.applyAsLong(partition),
+                                                getScan(partition).endOffset()));
                                 if (offset < range.end()) {
                                     requests.add(new PartitionFetch(
                                                     new LogPartition(topic, partition),
                                                     topicId,
                                                     offset,
-                                                    FETCH_BYTES / partitions.size())
+                                                    FETCH_BYTES / firstOffsets.size())
                                             .withUncommitted());
                                 }
-                            }
-                            if (requests.isEmpty() || log.isQuotaExceeded()) {
-                                return CompletableFuture.completedFuture(listDueOffsets(limitMillis));
-                            }
-                            LogReader reader = log.openReader();
-                            return reader.fetch(requests, 0)
-                                    .thenApplyAsync(
-                                            results -> {
-                                                for (int index = 0; index < requests.size(); index++) {
-                                                    addRecords(
-                                                            requests.get(index)
-                                                                    .partition()
-                                                                    .index(),
-                                                            results.get(index),
-                                                            limitMillis);
-                                                }
-                                                return listDueOffsets(limitMillis);
-                                            },
-                                            executor)
-                                    .whenComplete((_, _) -> reader.close());
+                            });
+                            return fetchRecords(stream, requests);
                         },
                         executor);
     }
 
-    /** The records that one fetch cannot hold may have any timestamp, so they need a bound at once. */
-    private void addRecords(int partition, FetchedRecords fetched, long limitMillis) {
-        if (fetched.nextOffset() < fetched.endOffset()) {
-            scansByPartition.put(
-                    partition, new ScannedRecords(fetched.endOffset(), fetched.endOffset() - 1, limitMillis));
-            return;
+    private CompletableFuture<List<Leads>> fetchRecords(StreamEntry stream, List<PartitionFetch> requests) {
+        if (requests.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
         }
-        long lastOffset = getScan(partition).lastFutureOffset();
-        long minMillis = getScan(partition).minFutureMillis();
-        RecordCursor records = fetched.records();
-        while (records.advance()) {
-            if (records.getTimestampMillis() > limitMillis) {
-                lastOffset = records.getOffset();
-                minMillis = Math.min(minMillis, records.getTimestampMillis());
-            }
-        }
-        scansByPartition.put(partition, new ScannedRecords(fetched.nextOffset(), lastOffset, minMillis));
+        LogReader reader = log.openReader();
+        return reader.fetch(requests, 0)
+                .thenApplyAsync(
+                        results -> {
+                            var scan = new Scan(stream);
+                            return IntStream.range(0, requests.size())
+                                    .mapToObj(index -> scan.addRecords(
+                                            requests.get(index).partition().index(), results.get(index)))
+                                    .toList();
+                        },
+                        executor)
+                .whenComplete((_, _) -> reader.close());
     }
 
-    private Map<Integer, Long> listDueOffsets(long limitMillis) {
+    /** Forgets the records that need no bound, which lie below the {@code endOffsets} of their partitions. */
+    void skipBoundedRecords(IntToLongFunction endOffsets) {
+        scansByPartition.replaceAll((partition, scanned) -> scanned.lastFutureOffset() < endOffsets.applyAsLong(partition)
+                ? new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE)
+                : scanned);
+    }
+
+    private Map<Integer, Long> listDueOffsets(long limitMillis, IntPredicate usesScan) {
         return scansByPartition.entrySet().stream()
-                .filter(scan -> scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
+                .filter(scan -> usesScan.test(scan.getKey()) && scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, scan -> scan.getValue().lastFutureOffset()));
     }
 
     private ScannedRecords getScan(int partition) {
         return scansByPartition.getOrDefault(partition, ScannedRecords.EMPTY);
+    }
+
+    /** Examines the records of one fetch, which all existed when it was created. */
+    private final class Scan {
+        private final StreamEntry stream;
+        private final RecordClassifier classifier;
+        private final Vector[] columns;
+        private final long nowNanos = clockNanos.getAsLong();
+        private final long limitNanos = addSaturated(nowNanos, skewNanos);
+
+        Scan(StreamEntry stream) {
+            this.stream = stream;
+            classifier = new RecordClassifier(stream);
+            columns = TopicScanner.createColumns(stream);
+        }
+
+        /** The records that the fetch could not hold may have any timestamp, so they need a bound at once. */
+        Leads addRecords(int partition, FetchedRecords fetched) {
+            long lastOffset = getScan(partition).lastFutureOffset();
+            long minMillis = getScan(partition).minFutureMillis();
+            ClockLead withinSkew = null;
+            ClockLead beyondSkew = null;
+            RecordCursor record = fetched.records();
+            while (record.advance()) {
+                long logNanos = MILLISECONDS.toNanos(record.getTimestampMillis());
+                if (logNanos > limitNanos) {
+                    lastOffset = record.getOffset();
+                    minMillis = Math.min(minMillis, record.getTimestampMillis());
+                }
+                long timeNanos = logNanos > nowNanos && !record.hasLogAppendTime()
+                        ? readTimeNanos(partition, record)
+                        : Long.MIN_VALUE;
+                if (timeNanos > limitNanos) {
+                    beyondSkew = extendLead(beyondSkew, partition, record.getOffset(), timeNanos);
+                } else if (timeNanos > nowNanos && exceedsLead(partition, record.getOffset(), timeNanos)) {
+                    withinSkew = extendLead(withinSkew, partition, record.getOffset(), timeNanos);
+                }
+            }
+            if (fetched.nextOffset() >= fetched.endOffset()) {
+                scansByPartition.put(partition, new ScannedRecords(fetched.nextOffset(), lastOffset, minMillis));
+                return new Leads(partition, withinSkew, beyondSkew, null);
+            }
+            scansByPartition.put(
+                    partition,
+                    new ScannedRecords(fetched.endOffset(), fetched.endOffset() - 1, NANOSECONDS.toMillis(limitNanos)));
+            var unfetched = new ClockLead(
+                    partition, new OffsetRange(fetched.nextOffset(), fetched.endOffset()), computeLead(partition, limitNanos));
+            return new Leads(partition, withinSkew, beyondSkew, unfetched);
+        }
+
+        private boolean exceedsLead(int partition, long offset, long timeNanos) {
+            return timeNanos - nowNanos - ClockLead.TOLERANCE_NANOS
+                    > stream.getClockLeads(partition).findLead(offset).leadNanos();
+        }
+
+        /** Returns the time that {@code record} counts as without a lead, or {@code Long.MIN_VALUE} if it is rejected. */
+        private long readTimeNanos(int partition, RecordCursor record) {
+            for (Vector column : columns) {
+                column.reset(1);
+            }
+            RecordClassifier.Kind kind = classifier.classifyRecord(partition, record, columns, 0);
+            return switch (kind) {
+                case ROW, HEARTBEAT -> classifier.computeCappedNanos(kind);
+                case UNKNOWN_SCHEMA -> MILLISECONDS.toNanos(record.getTimestampMillis());
+                default -> Long.MIN_VALUE;
+            };
+        }
+
+        private ClockLead extendLead(@Nullable ClockLead earlier, int partition, long offset, long timeNanos) {
+            return new ClockLead(
+                    partition,
+                    new OffsetRange(earlier == null ? offset : earlier.offsets().start(), offset + 1),
+                    Math.max(earlier == null ? 0 : earlier.leadNanos(), computeLead(partition, timeNanos)));
+        }
+
+        private long computeLead(int partition, long timeNanos) {
+            Long minArrivalNanos = minArrivalNanosByPartition.get(partition);
+            return minArrivalNanos == null
+                    ? ClockLead.UNKNOWN_NANOS
+                    : timeNanos - Math.min(minArrivalNanos, nowNanos);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import java.util.function.Predicate;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.PartitionAddition;
@@ -22,13 +23,31 @@ import org.jspecify.annotations.Nullable;
 public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
     private static final int POLL_MILLIS = 2000;
 
+    /** The reader of partition 0 stops at an unknown partition, so a topic is checked this often while that one has a backlog. */
+    private static final int STALLED_POLL_MILLIS = 250;
+
     public void start() {
+        pollStreams(POLL_MILLIS, _ -> true);
+        pollStreams(STALLED_POLL_MILLIS, this::hasStalledReader);
+    }
+
+    private void pollStreams(int periodMillis, Predicate<StreamTable> selector) {
         term.repeatForEach(
-                () -> log.getPollDelayMillis(POLL_MILLIS),
+                () -> log.getPollDelayMillis(periodMillis),
                 () -> control.getCatalog().streams().values().stream()
                         .map(StreamEntry::table)
+                        .filter(selector)
                         .toList(),
                 table -> checkStream(control.getCatalog().getStream(table.name())));
+    }
+
+    private boolean hasStalledReader(StreamTable table) {
+        return control.getCatalog().listDataflows(table.name()).stream()
+                .flatMap(dataflow -> control.getStatus().listPartitions(dataflow, table.name()).stream())
+                .anyMatch(reader -> reader.partition() == 0
+                        && reader.nextOffset() < reader.endOffset()
+                        && reader.stalledMillis() > 0
+                        && reader.stalledMillis() < POLL_MILLIS);
     }
 
     private CompletableFuture<Catalog> checkStream(StreamEntry stream) {
@@ -53,21 +72,27 @@ public record TopicMonitor(ClusterControl control, LogService log, Scope term) {
                 (catalog, _) -> log.listOffsets(table.topic()).thenApply(offsets -> {
                     List<Long> endOffsets =
                             offsets.stream().map(OffsetRange::end).toList();
-                    SchemaHistory end = table.hasWriterSchema()
-                            ? SchemaHistory.EMPTY.withLenientEnd(endOffsets)
-                            : SchemaHistory.ofLegacyEnd(endOffsets);
-                    return lacksLegacyEnd(catalog.streams().get(table.name()))
-                            ? List.of(new CatalogChange.AddSchemaHistory(table.name(), end))
+                    StreamEntry stream = catalog.streams().get(table.name());
+                    return stream != null && lacksLegacyEnd(stream)
+                            ? List.of(new CatalogChange.AddSchemaHistory(table.name(), createEnds(stream, endOffsets)))
                             : List.of();
                 }));
     }
 
-    /** Release 0.1.0 had no writer schemas, so a table needs at most one of the two ends. */
-    private static boolean lacksLegacyEnd(@Nullable StreamEntry stream) {
-        return stream != null
-                && (stream.table().hasWriterSchema()
-                        ? stream.schemaHistory().isLenient()
-                        : stream.schemaHistory().legacyEndOffsets() == null);
+    private static boolean lacksLegacyEnd(StreamEntry stream) {
+        return !createEnds(stream, List.of(0L)).equals(SchemaHistory.EMPTY);
+    }
+
+    /** Returns the ends that {@code stream} lacks. Release 0.1.0 had no writer schemas, so it needs at most one of the first two. */
+    private static SchemaHistory createEnds(StreamEntry stream, List<Long> endOffsets) {
+        SchemaHistory history = stream.schemaHistory();
+        SchemaHistory ends = SchemaHistory.EMPTY;
+        if (stream.table().hasWriterSchema() && history.isLenient()) {
+            ends = ends.withLenientEnd(endOffsets);
+        } else if (!stream.table().hasWriterSchema() && history.legacyEndOffsets() == null) {
+            ends = SchemaHistory.ofLegacyEnd(endOffsets);
+        }
+        return history.timestampEndOffsets() == null ? ends.withTimestampEnd(endOffsets) : ends;
     }
 
     private static boolean hasGrown(StreamEntry stream, TopicDescription topic) {

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.concurrent.TimeUnit;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -73,6 +74,10 @@ public final class Worker implements AutoCloseable {
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicInteger dueBenchmarkCount = new AtomicInteger();
+
+    /** The leader's wall-clock time at its last probe, minus this process's monotonic time. */
+    private volatile long leaderClockOffsetMillis = Long.MIN_VALUE / 2;
+
     private boolean draining;
     private long heartbeatCount;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
@@ -237,7 +242,8 @@ public final class Worker implements AutoCloseable {
             scope.execute(() -> reportActivity(request));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
-        } else if (message instanceof NodeMessage.Probe(long probeMillis, boolean benchmark)) {
+        } else if (message instanceof NodeMessage.Probe(long probeMillis, long epochMillis, boolean benchmark)) {
+            leaderClockOffsetMillis = epochMillis - scope.getElapsedMillis();
             if (benchmark) {
                 dueBenchmarkCount.set(BENCHMARKS_PER_REQUEST);
             }
@@ -412,6 +418,12 @@ public final class Worker implements AutoCloseable {
         @Override
         public TaskSettings getSettings() {
             return settings;
+        }
+
+        @Override
+        public long getClusterNanos() {
+            return Math.max(
+                    scope.getEpochNanos(), TimeUnit.MILLISECONDS.toNanos(leaderClockOffsetMillis + scope.getElapsedMillis()));
         }
 
         @Override

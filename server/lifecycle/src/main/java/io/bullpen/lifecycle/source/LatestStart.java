@@ -56,10 +56,11 @@ public final class LatestStart {
         earlier = new TailScan(log, executor, table);
     }
 
-    /** Returns true if {@code latest} has a new arrival bound that can reject a record that the scans have accepted. */
+    /** Returns true if {@code latest} has a new arrival bound that can reject a record that the scans have accepted, or a new lead for one. */
     public boolean isOutdatedBy(Catalog latest) {
         StreamEntry known = catalog.getStream(table.name());
-        return latest.getStream(table.name()).boundsByPartition().values().stream()
+        StreamEntry changed = latest.getStream(table.name());
+        return tail.hasUsedOtherLead(known, changed) || earlier.hasUsedOtherLead(known, changed) || changed.boundsByPartition().values().stream()
                 .flatMap(bounds -> bounds.streamBoundsAddedSince(known.getArrivalBounds(bounds.partition())))
                 .filter(bound -> bound.timeNanos() < nowNanos)
                 .anyMatch(bound -> tail.hasAcceptedBeyond(bound) || earlier.hasAcceptedBeyond(bound));

@@ -22,7 +22,7 @@ final class PartitionTail {
     /** By event time, the points before the rows that are ahead of their log timestamp and of all earlier rows. */
     private final NavigableMap<Long, SourcePoint> futureRows = new TreeMap<>();
 
-    /** The point before the first record whose outcome depends on an arrival bound that a reader has yet to request. */
+    /** The point before the first record whose outcome depends on an arrival bound or a clock lead that a reader has yet to request. */
     private @Nullable SourcePoint firstUndecided;
 
     private long nextOffset;
@@ -61,12 +61,12 @@ final class PartitionTail {
             maxAcceptedNanos = Math.max(maxAcceptedNanos, classifier.getTimeNanos());
             skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
         }
-        if (kind == RecordClassifier.Kind.UNDECIDED && firstUndecided == null) {
+        if ((kind == RecordClassifier.Kind.UNDECIDED || kind == RecordClassifier.Kind.EARLY) && firstUndecided == null) {
             firstUndecided = new SourcePoint(partition, record.getOffset(), previousNanos);
         }
         if (kind == RecordClassifier.Kind.ROW) {
             long timeNanos = classifier.getTimeNanos();
-            newestNanos = Math.max(newestNanos, Math.min(timeNanos, classifier.getTimeCapNanos()));
+            newestNanos = Math.max(newestNanos, watermark.subtractLead(classifier.computeCappedNanos(kind)));
             if (timeNanos > newestNanos && futureRows.ceilingKey(timeNanos) == null) {
                 futureRows.put(timeNanos, new SourcePoint(partition, record.getOffset(), previousNanos));
             }
@@ -95,13 +95,18 @@ final class PartitionTail {
         return skippedEndOffset <= offset;
     }
 
-    /** Returns the largest event time, where each counts as at most its record's log timestamp plus 1 ms. */
+    /** Returns the largest event time, where each counts as at most its record's log timestamp plus 1 ms, less its clock lead. */
     long getNewestNanos() {
         return newestNanos;
     }
 
     long getMaxAcceptedNanos() {
         return maxAcceptedNanos;
+    }
+
+    /** Returns the offset below which a start point can depend on the clock leads that the scans have applied. */
+    long getDecidedOffset() {
+        return firstUndecided == null ? nextOffset : firstUndecided.offset();
     }
 
     SourcePoint getEndPoint() {

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.source;
 
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.cluster.source.TopicScanner;
@@ -42,6 +43,14 @@ final class TailScan {
         return bound.partition() < partitions.size()
                 && getPartition(bound.partition()).getMaxAcceptedNanos()
                         > bound.timeNanos() + Objects.requireNonNull(table.maxFutureSkewNanos());
+    }
+
+    /** Returns true if the scans have derived a watermark from a record whose lead differs in {@code known} and {@code latest}. */
+    boolean hasUsedOtherLead(StreamEntry known, StreamEntry latest) {
+        return IntStream.range(0, partitions.size()).anyMatch(index -> {
+            long endOffset = getPartition(index).getDecidedOffset();
+            return !known.getClockLeads(index).truncateAt(endOffset).leads().equals(latest.getClockLeads(index).truncateAt(endOffset).leads());
+        });
     }
 
     /** Scans the last records of {@code offsets}. */

@@ -186,6 +186,11 @@ final class PreviewSource implements AutoCloseable {
             RecordClassifier.Kind outcome = watermarks[partition].applyRecord(kind, record, classifier);
             if (outcome == RecordClassifier.Kind.ROW) {
                 addRows(partition, record);
+            } else if (outcome == RecordClassifier.Kind.EARLY) {
+                requireFinalBefore(partition, record.getOffset());
+                if (kind == RecordClassifier.Kind.ROW) {
+                    addRows(partition, record);
+                }
             } else if (outcome == RecordClassifier.Kind.UNDECIDED && !exceedsFutureLimit(record)) {
                 requireFinalBefore(partition, record.getOffset());
             }

@@ -18,6 +18,7 @@ public enum Feature {
     STRATEGY_SWITCH,
     IDLE_PARTITION,
     ARRIVAL_BOUND,
+    CLOCK_LEAD,
     MERGE,
     LAST_QUERY_DROP,
     REBUILD,
@@ -53,6 +54,7 @@ public enum Feature {
                 catalog.streams().values().stream()
                         .flatMap(stream -> stream.arrivalBounds().stream())
                         .anyMatch(bound -> bound.offsets().start() > 0);
+            case CLOCK_LEAD -> catalog.streams().values().stream().anyMatch(stream -> !stream.listClockLeads().isEmpty());
             case MERGE ->
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow -> dataflow.merges().stream())

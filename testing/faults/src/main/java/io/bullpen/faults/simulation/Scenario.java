@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -63,6 +64,7 @@ public final class Scenario {
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
+    private final Map<String, Set<ClockLead>> leadsByTable = new TreeMap<>();
 
     /** The watermark advances at the time when the records expired, which the catalog forgets too. */
     private final List<CatalogChange> expiredAdvances = new ArrayList<>();
@@ -241,6 +243,10 @@ public final class Scenario {
                 .forEach((table, stream) -> boundsByTable
                         .computeIfAbsent(table, _ -> new LinkedHashSet<>())
                         .addAll(stream.arrivalBounds()));
+        catalog.streams()
+                .forEach((table, stream) -> leadsByTable
+                        .computeIfAbsent(table, _ -> new LinkedHashSet<>())
+                        .addAll(stream.listClockLeads()));
         Arrays.stream(Feature.values())
                 .filter(feature -> feature.occursIn(catalog, cluster))
                 .forEach(feature -> reachedFeatures.put(feature, 1L));
@@ -385,6 +391,13 @@ public final class Scenario {
                             < retained.get(bound.partition()).start())
                     .toList();
             changes.add(new CatalogChange.AddArrivalBounds(table, expired));
+        });
+        leadsByTable.forEach((table, leads) -> {
+            List<OffsetRange> retained = cluster.getLog().listOffsets(table);
+            List<ClockLead> expired = leads.stream()
+                    .filter(lead -> lead.offsets().end() <= retained.get(lead.partition()).start())
+                    .toList();
+            changes.add(new CatalogChange.SetClockLeads(table, expired, Map.of()));
         });
         return catalog.apply(changes);
     }

@@ -106,7 +106,11 @@ final class SimulatedFeed {
         if (!hasFastClocks || random.nextInt(10) > 0) {
             return 0;
         }
-        return random.nextInt(4) == 0 ? random.nextInt(60_000, 66_000) : 3_000_000;
+        return switch (random.nextInt(4)) {
+            case 0 -> random.nextInt(60_000, 66_000);
+            case 1 -> random.nextInt(5000);
+            default -> 3_000_000;
+        };
     }
 
     /** An open transaction blocks readers below the partition's end, and an aborted one leaves a gap in the offsets. */

@@ -2,37 +2,116 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Punctual records that reach a partition before the catalog has it. */
 class AddedPartitionTest extends ClusterFixture {
-    private static final String ADVANCE = "ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-09' FORCE";
+    private int partitionCount = 2;
 
-    @BeforeEach
-    void runQuery() {
+    /** A delayed feed is on time if it is in order. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 900_000})
+    void makesNoRecordLate(int ageMillis) {
         startCluster("off");
-        runFeed(3000);
+        runAllPartitions(ageMillis, 3000);
+
+        for (int round = 0; round < 6; round++) {
+            addPartition();
+            runAllPartitions(ageMillis, 5300);
+        }
+
+        assertAllRecordsHaveResults();
     }
 
     @Test
-    void advancesAPartitionThatIsNotYetInTheCatalog() {
-        log.ensureTopic("events", 3);
-        appendEvent(2, 0);
-        execute(ADVANCE);
+    void keepsOutputCurrent() {
+        startCluster("off");
+        runAllPartitions(0, 3000);
+        addPartition();
 
-        assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.totals")).isEqualTo(61);
+        for (int round = 0; round < 50; round++) {
+            runAllPartitions(0, 100);
+            assertThat(simulator.getEpochMillis() - getProgress("totals").progress().getCommittedNanos() / 1_000_000)
+                    .isLessThan(2000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"worker", "coordinator"})
+    void makesNoRecordLateWhileOneNodeIsDown(String node) {
+        startCluster("off");
+        runAllPartitions(0, 3000);
+        cluster.getProcess(node).kill();
+        runAllPartitions(0, 2000);
+
+        addPartition();
+        runAllPartitions(0, 20_000);
+        cluster.restartNode(node);
+        runAllPartitions(0, 20_000);
+
+        assertAllRecordsHaveResults();
     }
 
     @Test
-    void joinsAtAnAdvanceThatTheReadersHaveNotReached() {
-        cluster.getProcess("worker").delayRequests("events", 4000);
-        runFeed(1000);
-        execute(ADVANCE);
-        log.ensureTopic("events", 3);
-        simulator.runFor(3000);
+    void makesNoRecordLateAcrossATakeoverAndAChangeOfLeader() {
+        startCluster("off");
+        cluster.startCoordinator("second-coordinator");
+        cluster.startWorker("second-worker", 2);
+        execute("ALTER TABLE events SET ('replicas' = '2', 'parallelism' = '2')");
+        runAllPartitions(0, 15_000);
+        assertThat(getProgress("totals").progress().dataflow().listCopies()).hasSize(2);
+
+        for (String node : cluster.listNodes()) {
+            addPartition();
+            runAllPartitions(0, 200);
+            cluster.getProcess(node).kill();
+            runAllPartitions(0, 10_000);
+            cluster.restartNode(node);
+            runAllPartitions(0, 15_000);
+        }
+
+        assertAllRecordsHaveResults();
+    }
+
+    @Test
+    void makesNoRecordLateIfAQueryIsCreatedAtOnce() {
+        startClusterWithoutQuery("off");
+        runAllPartitions(0, 2100);
+        addPartition();
+        runAllPartitions(0, 1000);
+
+        execute("CREATE QUERY totals AS " + TOTALS);
+        runAllPartitions(0, 5000);
 
         assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.totals")).isEqualTo(80);
+        assertOutputIsCurrentAfterFeed();
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
+    private void assertOutputIsCurrentAfterFeed() {
+        runAllPartitions(0, 1000);
+        assertOutputIsCurrent("totals");
+    }
+
+    private void addPartition() {
+        log.ensureTopic("events", ++partitionCount);
+    }
+
+    private void runAllPartitions(int ageMillis, int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            for (int partition = 0; partition < partitionCount; partition++) {
+                appendEvent(partition, ageMillis);
+            }
+            simulator.runFor(100);
+        }
+    }
+
+    private void assertAllRecordsHaveResults() {
+        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 01:00:00' FORCE");
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
+        assertThat(countRecords("bullpen.results.totals")).isEqualTo(countRecords("events"));
     }
 }

@@ -240,8 +240,7 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K20", message = "late records")
-    void makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists() {
+    void makesNoRecordLateIfAFastClockIsWithinTheSkewWhenTheTableIsCreated() {
         log.ensureTopic("events", 2);
         appendFastEvent(70_000);
         runFeed(15_000);

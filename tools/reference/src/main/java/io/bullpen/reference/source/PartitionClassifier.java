@@ -1,5 +1,6 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.plan.table.SchemaHistory;
@@ -33,27 +34,34 @@ public final class PartitionClassifier {
     private static final int KAFKA_MURMUR2_SEED = 0x9747b28c;
 
     private final StreamTable table;
+    private final SchemaHistory history;
     private final SourceDecoder decoder;
     private final int partition;
     private final Queue<SourcePoint> advances = new PriorityQueue<>(Comparator.comparingLong(SourcePoint::offset));
     private final NavigableMap<Long, ArrivalBound> boundsByFirstOffset = new TreeMap<>();
+    private final NavigableMap<Long, ClockLead> leadsByFirstOffset = new TreeMap<>();
     private long watermarkNanos = Long.MIN_VALUE;
     private long newestRowNanos = Long.MIN_VALUE;
 
-    /** {@code advances} and {@code bounds} may include those of other partitions. */
+    /** {@code advances}, {@code bounds} and {@code leads} may include those of other partitions. */
     public PartitionClassifier(
             StreamTable table,
             SchemaHistory history,
             int partition,
             List<SourcePoint> advances,
-            List<ArrivalBound> bounds) {
+            List<ArrivalBound> bounds,
+ List<ClockLead> leads) {
         this.table = table;
+        this.history = history;
         decoder = new SourceDecoder(table, history);
         this.partition = partition;
         advances.stream().filter(point -> point.partition() == partition).forEach(this.advances::add);
         bounds.stream()
                 .filter(bound -> bound.partition() == partition)
                 .forEach(bound -> boundsByFirstOffset.put(bound.offsets().start(), bound));
+        leads.stream()
+                .filter(lead -> lead.partition() == partition)
+                .forEach(lead -> leadsByFirstOffset.put(lead.offsets().start(), lead));
     }
 
     public long getWatermarkNanos() {
@@ -90,7 +98,7 @@ public final class PartitionClassifier {
         }
         newestRowNanos = Math.max(newestRowNanos, timeNanos);
         raiseWatermark(
-                Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), timestampMillis);
+                Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), offset, timestampMillis);
         return true;
     }
 
@@ -103,7 +111,7 @@ public final class PartitionClassifier {
         if (isInFuture(timeNanos, record.offset(), record.timestampMillis())) {
             return excludeRecord(record, Reason.FUTURE_TIMESTAMP);
         }
-        raiseWatermark(timeNanos, record.timestampMillis());
+        raiseWatermark(timeNanos, record.offset(), record.timestampMillis());
         return new RecordOutcome.Heartbeat();
     }
 
@@ -141,18 +149,31 @@ public final class PartitionClassifier {
         Instant earliestArrival = TimeValues.toInstant(timeNanos).minusNanos(skewNanos);
         Map.Entry<Long, ArrivalBound> entry =
                 boundsByFirstOffset.isEmpty() ? null : boundsByFirstOffset.floorEntry(offset);
-        return earliestArrival.isAfter(Instant.ofEpochMilli(timestampMillis))
+        return (usesTimestamp(offset, timestampMillis) && earliestArrival.isAfter(Instant.ofEpochMilli(timestampMillis)))
                 || (entry != null
                         && entry.getValue().offsets().contains(offset)
                         && earliestArrival.isAfter(
                                 TimeValues.toInstant(entry.getValue().timeNanos())));
     }
 
-    private void raiseWatermark(long proposedNanos, long timestampMillis) {
+    private boolean usesTimestamp(long offset, long timestampMillis) {
+        return table.maxFutureSkewNanos() != null && (timestampMillis > 0 || history.requiresTimestamp(partition, offset));
+    }
+
+    private void raiseWatermark(long proposedNanos, long offset, long timestampMillis) {
+        Instant proposed = TimeValues.toInstant(proposedNanos);
         Instant cap = Instant.ofEpochMilli(timestampMillis).plusNanos(NANOS_PER_MILLI - table.latenessNanos());
-        boolean capped = table.maxFutureSkewNanos() != null && cap.isBefore(TimeValues.toInstant(proposedNanos));
-        watermarkNanos =
-                Math.max(watermarkNanos, capped ? Instant.EPOCH.until(cap).toNanos() : proposedNanos);
+        if (usesTimestamp(offset, timestampMillis) && cap.isBefore(proposed)) {
+            proposed = cap;
+        }
+        Map.Entry<Long, ClockLead> entry = leadsByFirstOffset.isEmpty() ? null : leadsByFirstOffset.floorEntry(offset);
+        if (entry != null && entry.getValue().offsets().contains(offset)) {
+            long leadNanos = entry.getValue().leadNanos();
+            proposed = leadNanos == ClockLead.UNKNOWN_NANOS ? Instant.MIN : proposed.minusNanos(leadNanos);
+        }
+        if (proposed.isAfter(TimeValues.toInstant(watermarkNanos))) {
+            watermarkNanos = Instant.EPOCH.until(proposed).toNanos();
+        }
     }
 
     boolean belongsToPartition(@Nullable Object value, SourcePartitioning partitioning) {

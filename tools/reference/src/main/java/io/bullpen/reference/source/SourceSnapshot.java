@@ -1,5 +1,6 @@
 package io.bullpen.reference.source;
 
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
@@ -31,6 +32,7 @@ public record SourceSnapshot(
         List<OffsetRange> ranges,
         List<SourcePoint> advances,
         List<ArrivalBound> arrivalBounds,
+        List<ClockLead> clockLeads,
         SchemaHistory schemaHistory) {
     /**
      * Describes stream {@code name}, and fails unless it retains the input of {@code queries}. {@code storedRanges} must have
@@ -57,7 +59,7 @@ public record SourceSnapshot(
                 advances.add(start);
             }
         }
-        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.schemaHistory());
+        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.listClockLeads(), stream.schemaHistory());
     }
 
     /** Returns a description if the offsets that the catalog has for {@code stream} belong to an earlier topic of the same name. */
@@ -94,11 +96,12 @@ public record SourceSnapshot(
                         .toList(),
                 Stream.concat(stream.advances().stream(), starts.stream()).toList(),
                 stream.arrivalBounds(),
+ stream.listClockLeads(),
                 stream.schemaHistory());
     }
 
     SourceSnapshot withRanges(List<OffsetRange> newRanges) {
-        return new SourceSnapshot(table, newRanges, advances, arrivalBounds, schemaHistory);
+        return new SourceSnapshot(table, newRanges, advances, arrivalBounds, clockLeads, schemaHistory);
     }
 
     /** Returns the point at which {@code entry} began to read {@code partition} of {@code table}, if it reads that stream. */

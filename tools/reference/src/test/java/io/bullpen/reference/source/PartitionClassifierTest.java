@@ -146,6 +146,6 @@ class PartitionClassifierTest {
                 null,
                 declared == null ? null : new SourcePartitioning(declared.columnIndex(), declared.partitioner(), 1000),
                 parsed.options());
-        return new PartitionClassifier(table, SchemaHistory.EMPTY, partition, advances, List.of(bounds));
+        return new PartitionClassifier(table, SchemaHistory.EMPTY, partition, advances, List.of(bounds), List.of());
     }
 }
