@@ -51,6 +51,16 @@ public record LogicalPlan(
                 .toList();
     }
 
+    /** Returns true if each result depends on one source row alone. */
+    public boolean isStateless() {
+        return listNodes().stream()
+                .allMatch(node -> node instanceof ScanNode
+                        || node instanceof FilterNode
+                        || node instanceof ProjectNode
+                        || node instanceof LookupJoinNode
+                        || node instanceof UnionNode);
+    }
+
     public boolean readsTable(String tableName) {
         return Stream.<Table>concat(
                         listNodes(ScanNode.class).stream().map(ScanNode::table), listReferenceTables().stream())

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.archive;
 
+import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StoredFormat;
 import io.bullpen.data.ByteSlice;
@@ -83,20 +84,21 @@ public final class ArchiveWriter implements AutoCloseable {
         return summary.getPartition(partitionId);
     }
 
-    /** Commits {@code blocks}, and applies {@code updates} to the summary. The keys of both are partition IDs. */
-    CompletableFuture<Void> addBlocks(
-            Map<Integer, ArchiveBlock> blocks, Map<Integer, UnaryOperator<ArchivedPartition>> updates) {
+    /** Commits {@code blocks} of {@code input}, which are in offset order within each partition. */
+    CompletableFuture<Void> addBlocks(DataflowInput input, List<CopiedBlock> blocks) {
         return enqueueOperation(() -> {
             List<RecordChunk> chunks = new ArrayList<>();
             long byteCount = summary.byteCount();
-            for (Map.Entry<Integer, ArchiveBlock> block : blocks.entrySet()) {
-                ByteSlice bytes = block.getValue().encodeBlock();
-                chunks.add(StoredFormat.ARCHIVE.encodeRecords(
-                        topic.getBlockPartition(block.getKey()), block.getKey().toString(), bytes));
-                byteCount += bytes.length();
-            }
             SortedMap<Integer, ArchivedPartition> partitions = new TreeMap<>(summary.partitions());
-            updates.forEach((id, update) -> partitions.put(id, update.apply(summary.getPartition(id))));
+            for (CopiedBlock copied : blocks) {
+                int id = input.toPartitionId(copied.getPartition());
+                ByteSlice bytes = copied.block().encodeBlock();
+                chunks.add(StoredFormat.ARCHIVE.encodeRecords(topic.getBlockPartition(id), Integer.toString(id), bytes));
+                byteCount += bytes.length();
+                partitions.put(
+                        id,
+                        partitions.getOrDefault(id, ArchivedPartition.EMPTY).withBlock(copied.request(), copied.fetched()));
+            }
             return commitBlocks(chunks, new ArchiveSummary(byteCount, partitions));
         });
     }

@@ -59,6 +59,19 @@ public record StreamCopier(
         });
     }
 
+    /** Commits the blocks of {@code tail} that the archive lacks, and that have records from {@code starts} on. */
+    public CompletableFuture<Void> copyTail(TailReader tail, List<ReadPosition> starts) {
+        List<CopiedBlock> blocks = writer.isFull() ? List.of() : tail.listBlocks();
+        List<CopiedBlock> needed = blocks.stream()
+                .filter(copied -> copied.block().offsets().end()
+                        > Math.max(
+                                starts.get(copied.getPartition()).offset(),
+                                getArchived(copied.getPartition()).end().offset()))
+                .toList();
+        return (needed.isEmpty() ? CompletableFuture.allOf() : writer.addBlocks(input, needed))
+                .thenRun(() -> tail.removeBlocks(blocks.size()));
+    }
+
     private record Request(PartitionFetch fetch, long endOffset) {
         int getIndex() {
             return fetch.partition().index();
@@ -107,8 +120,7 @@ public record StreamCopier(
     }
 
     private CompletableFuture<Boolean> commitFetched(List<Request> group, List<FetchedRecords> results) {
-        Map<Integer, ArchiveBlock> blocks = new TreeMap<>();
-        Map<Integer, UnaryOperator<ArchivedPartition>> updates = new TreeMap<>();
+        List<CopiedBlock> blocks = new ArrayList<>();
         List<Request> blocked = new ArrayList<>();
         boolean behind = false;
         for (int index = 0; index < group.size(); index++) {
@@ -117,22 +129,16 @@ public record StreamCopier(
             FetchedRecords fetched = results.get(index);
             long dueOffset = Math.min(request.endOffset(), fetched.endOffset());
             if (fetched.nextOffset() > fetch.offset()) {
-                int partitionId = input.toPartitionId(request.getIndex());
-                ArchiveBlock block =
-                        ArchiveBlock.copyRecords(fetch.offset(), fetched, MAX_DECOMPRESSED_BYTES / group.size());
-                blocks.put(partitionId, block);
-                updates.put(
-                        partitionId,
-                        archived -> archived.withBlock(
-                                fetch, fetched.truncateAt(block.offsets().end())));
-                behind |= block.offsets().end() < fetched.endOffset();
+                CopiedBlock copied = CopiedBlock.copyRecords(fetch, fetched, MAX_DECOMPRESSED_BYTES / group.size());
+                blocks.add(copied);
+                behind |= copied.block().offsets().end() < fetched.endOffset();
             } else if (fetch.offset() < dueOffset && !fetch.includesUncommitted()) {
                 // Retention does not wait for the open transaction that hides these records.
                 blocked.add(new Request(fetch.withUncommitted(), request.endOffset()));
             }
         }
         boolean hasBacklog = behind;
-        return (blocks.isEmpty() ? CompletableFuture.allOf() : writer.addBlocks(blocks, updates))
+        return (blocks.isEmpty() ? CompletableFuture.allOf() : writer.addBlocks(input, blocks))
                 .thenCompose(_ -> copyGroups(blocked, PARTITIONS_PER_FETCH))
                 .thenApply(hasBlockedBacklog -> hasBacklog || hasBlockedBacklog);
     }

@@ -72,6 +72,7 @@ public final class SourceReader {
     private final QuotaBackoff catchUpBackoff;
     private final SharedDecoding sharedDecoding;
     private final PartitionCountGuard partitionCountGuard;
+    private final ArchiveWait archiveWait;
     private @Nullable FallbackReader reader;
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
@@ -108,6 +109,7 @@ public final class SourceReader {
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
         partitionCountGuard = new PartitionCountGuard(stream);
+        archiveWait = new ArchiveWait(scope, host.getLog(), stream.table().topic());
         sharedDecoding = new SharedDecoding(stream, host.getSettings().maxFetchBytes());
         sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
         inheritPositions(task.getGeneration().recovery());
@@ -250,9 +252,10 @@ public final class SourceReader {
                     for (int index = 0; index < selected.size(); index++) {
                         selected.get(index).getEndOffsetHistory().addSample(results.get(index).endOffset(), fetchStartMillis, scope.getElapsedMillis());
                     }
+                    archiveWait.onSuccess();
                     onFetched(selected, results);
                 },
-                this::onFetchFailure);
+                failure -> archiveWait.onFailure(failure, this::resumeFetching, this::onFetchFailure));
     }
 
     private CompletableFuture<List<FetchedRecords>> fetchConfirmed(List<PartitionFetch> requests) {

@@ -1,5 +1,9 @@
 package io.bullpen.cluster.source;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -29,6 +33,7 @@ final class RetentionMonitor implements AutoCloseable {
     /** A record is expiring for the second half of {@code retention.ms}, but at most for this time. */
     private static final long MAX_MARGIN_MILLIS = 600_000;
 
+    private static final int MIN_POLL_MILLIS = 900;
     private static final int MAX_POLL_MILLIS = 10_000;
     private static final int POLL_TIMEOUT_MILLIS = 5000;
     private static final int POLLS_PER_MARGIN = 20;
@@ -50,10 +55,14 @@ final class RetentionMonitor implements AutoCloseable {
     private @Nullable LogReader reader;
     private long retentionMillis = -1;
     private long retentionBytes = -1;
+    private boolean logAppendTime;
     /** By partition, the first offset whose timestamp is not expiring. Kafka deletes no record before its predecessors. */
     private final Map<Integer, Long> recentOffsets = new HashMap<>();
     /** The ends of the offsets that are expiring by the time since they were listed, which does not depend on this node's wall clock. */
     private final Map<Integer, Long> agedOffsets = new HashMap<>();
+
+    /** The partitions that had a record with a recent timestamp at the last poll, or null unless producers set the timestamps. */
+    private @Nullable Set<Integer> protectedPartitions;
 
     private final Map<Integer, Long> startOffsets = new HashMap<>();
     private long nextPollMillis = Long.MIN_VALUE;
@@ -85,6 +94,26 @@ final class RetentionMonitor implements AutoCloseable {
         return offset < startOffsets.getOrDefault(partition, 0L);
     }
 
+    /**
+     * Returns true if retention can remove the next record of {@code partition} as soon as it has arrived. Kafka deletes a segment
+     * by its highest timestamp, so one recent record protects all of its successors.
+     */
+    boolean isUnprotected(int partition) {
+        return protectedPartitions != null && !protectedPartitions.contains(partition);
+    }
+
+    /** Makes {@link #isUnprotected} false until the next poll. */
+    void markProtected(int partition) {
+        if (protectedPartitions != null) {
+            protectedPartitions.add(partition);
+        }
+    }
+
+    /** Returns the lowest timestamp that is not expiring. */
+    long computeMinRecentMillis() {
+        return term.getEpochMillis() - (retentionMillis - getMarginMillis());
+    }
+
     boolean hasSizeLimit() {
         return retentionBytes >= 0;
     }
@@ -109,10 +138,10 @@ final class RetentionMonitor implements AutoCloseable {
                                 },
                                 term),
                 _ -> deferNextPoll(
-                        retentionBytes < 0 ? Math.min(getMarginMillis() / POLLS_PER_MARGIN, MAX_POLL_MILLIS) : 0),
+                        retentionBytes < 0 ? Math.clamp(getMarginMillis() / POLLS_PER_MARGIN, MIN_POLL_MILLIS, MAX_POLL_MILLIS) : MIN_POLL_MILLIS),
                 failure -> {
                     LOGGER.debug("Cannot check the retention of {}", RemoteTopic.extractName(topic), failure);
-                    deferNextPoll(0);
+                    deferNextPoll(MIN_POLL_MILLIS);
                 });
     }
 
@@ -138,6 +167,10 @@ final class RetentionMonitor implements AutoCloseable {
     private CompletableFuture<Void> pollOffsets(TopicDescription description) {
         retentionMillis = description.retentionMillis();
         retentionBytes = description.retentionBytes();
+        logAppendTime = description.logAppendTime();
+        if (retentionMillis < 0 || logAppendTime) {
+            protectedPartitions = null;
+        }
         if (retentionMillis < 0 && retentionBytes < 0) {
             return CompletableFuture.allOf();
         }
@@ -145,12 +178,12 @@ final class RetentionMonitor implements AutoCloseable {
                 .thenComposeAsync(
                         retained -> {
                             retained.forEach((index, range) -> startOffsets.put(index, range.start()));
-                            return CompletableFuture.allOf(measureAges(retained), measureSizes(retained));
+                            return CompletableFuture.allOf(measureAges(description.partitionCount(), retained), measureSizes(retained));
                         },
                         term);
     }
 
-    private CompletableFuture<Void> measureAges(Map<Integer, OffsetRange> retained) {
+    private CompletableFuture<Void> measureAges(int partitionCount, Map<Integer, OffsetRange> retained) {
         if (retentionMillis < 0) {
             return CompletableFuture.allOf();
         }
@@ -163,11 +196,22 @@ final class RetentionMonitor implements AutoCloseable {
         while (!listings.isEmpty() && nowMillis - listings.getFirst().elapsedMillis() >= ageMillis) {
             listings.removeFirst().offsets().forEach((index, range) -> agedOffsets.put(index, range.end()));
         }
-        return log.findAvailableOffsets(topic, term.getEpochMillis() - ageMillis)
+        return log.findAvailableOffsets(topic, computeMinRecentMillis())
                 .thenAcceptAsync(
-                        found -> retained.forEach((index, range) ->
-                                recentOffsets.put(index, Math.min(found.getOrDefault(index, 0L), range.end()))),
+                        found -> {
+                            retained.forEach((index, range) ->
+                                    recentOffsets.put(index, Math.min(found.getOrDefault(index, 0L), range.end())));
+                            protectedPartitions = logAppendTime ? null : selectProtected(partitionCount, found);
+                        },
                         term);
+    }
+
+    /** A partition without a leader counts as protected, because a fetch of it would delay the others. */
+    private static Set<Integer> selectProtected(int partitionCount, Map<Integer, Long> firstRecentOffsets) {
+        return IntStream.range(0, partitionCount)
+                .filter(index -> firstRecentOffsets.getOrDefault(index, 0L) != Long.MAX_VALUE)
+                .boxed()
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private CompletableFuture<Void> measureSizes(Map<Integer, OffsetRange> retained) {

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.source;
 
+import io.bullpen.dataflow.archive.TailReader;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.DataflowEntry;
@@ -42,6 +43,9 @@ import org.slf4j.LoggerFactory;
 public final class SourceArchiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceArchiver.class);
     private static final int POLL_MILLIS = 1000;
+
+    /** The interval at which a {@link TailReader} gets its partitions, and its blocks are committed. */
+    private static final int TAIL_POLL_MILLIS = 100;
 
     /** Until the tasks report, a new leader knows only the checkpoint from which they started, which can be days old. */
     private static final int REPORT_TIMEOUT_MILLIS = 3000;
@@ -113,20 +117,20 @@ public final class SourceArchiver {
             archives.values().forEach(DataflowArchive::close);
             monitors.values().forEach(RetentionMonitor::close);
         });
-        term.schedulePeriodically(POLL_MILLIS, () -> {
+        term.schedulePeriodically(POLL_MILLIS, () -> List.copyOf(archives.values()).forEach(DataflowArchive::startPass));
+        term.schedulePeriodically(TAIL_POLL_MILLIS, () -> {
             Catalog catalog = assignment.catalog().get();
             List<SourceTopic> unused = new ArrayList<>(monitors.keySet());
             for (DataflowEntry dataflow : catalog.dataflows().values()) {
                 DataflowArchive archive = archives.computeIfAbsent(dataflow.getArchiveId(), DataflowArchive::new);
                 for (StreamEntry stream : catalog.listStreams(dataflow)) {
-                    archive.addInput(dataflow.getArchiveInput(stream.table().name()));
                     getMonitor(stream).pollIfDue();
+                    archive.getInput(dataflow.getArchiveInput(stream.table().name())).pollTail(catalog, stream);
                     unused.remove(new SourceTopic(stream));
                 }
             }
             unused.forEach(
                     topic -> Objects.requireNonNull(monitors.remove(topic)).close());
-            List.copyOf(archives.values()).forEach(DataflowArchive::startPass);
         });
     }
 
@@ -148,6 +152,7 @@ public final class SourceArchiver {
         private final WaitingPartitions waiting = new WaitingPartitions();
         private final SampledValue progressNanos = new SampledValue();
         private @Nullable LogReader reader;
+        private @Nullable TailReader tail;
         private boolean busy;
         private boolean skipsBackoff;
         private long waitStartMillis = term.getElapsedMillis();
@@ -155,6 +160,33 @@ public final class SourceArchiver {
         InputArchive(DataflowArchive archive, DataflowInput input) {
             this.archive = archive;
             this.input = input;
+        }
+
+        /** Follows the partitions that retention does not protect, and commits their records. */
+        void pollTail(Catalog catalog, StreamEntry stream) {
+            RetentionMonitor monitor = getMonitor(stream);
+            if (tail != null) {
+                tail.takeReleasedPartitions().forEach(monitor::markProtected);
+            }
+            List<Integer> partitions = IntStream.range(0, stream.partitionCount())
+                    .filter(index -> monitor.isUnprotected(index) && !log.isRequestQuotaExceeded())
+                    .boxed()
+                    .toList();
+            List<ReadPosition> starts = partitions.isEmpty() ? List.of() : listStarts(listNeededOffsets(catalog), stream);
+            if (tail == null && !starts.isEmpty()) {
+                tail = new TailReader(log, stream);
+                archive.scope.addCloseAction(tail::close);
+            }
+            if (tail != null) {
+                tail.followPartitions(
+                        partitions.stream()
+                                .filter(index -> index < starts.size())
+                                .collect(Collectors.toMap(index -> index, starts::get)),
+                        monitor.computeMinRecentMillis());
+                if (tail.hasBlocks()) {
+                    startPass();
+                }
+            }
         }
 
         void startPass() {
@@ -195,18 +227,35 @@ public final class SourceArchiver {
         /** Returns true if more records can be copied at once. */
         private CompletableFuture<Boolean> runPass() {
             Catalog catalog = assignment.catalog().get();
-            List<ReplayOffsets> needed =
-                    ReplayOffsets.listOffsets(catalog, archive.dataflowId, input.table(), archive.checkpoint);
+            List<ReplayOffsets> needed = listNeededOffsets(catalog);
             if (needed.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
             }
             StreamEntry stream = catalog.getStream(input.table());
-            List<ReadPosition> starts = IntStream.range(0, stream.partitionCount())
+            List<ReadPosition> starts = listStarts(needed, stream);
+            TailReader following = tail;
+            return following != null && following.hasBlocks()
+                    ? openCopier(stream)
+                            .thenCompose(copier -> copier.copyTail(following, starts))
+                            .thenComposeAsync(_ -> copyDueRecords(needed, stream, starts), archive.scope)
+                    : copyDueRecords(needed, stream, starts);
+        }
+
+        private List<ReplayOffsets> listNeededOffsets(Catalog catalog) {
+            return ReplayOffsets.listOffsets(catalog, archive.dataflowId, input.table(), archive.checkpoint);
+        }
+
+        /** Returns the first needed position of each partition, or none without {@code needed} offsets. */
+        private static List<ReadPosition> listStarts(List<ReplayOffsets> needed, StreamEntry stream) {
+            return IntStream.range(0, stream.partitionCount())
                     .mapToObj(index -> needed.stream()
                             .map(offsets -> offsets.findStart(index))
-                            .min(Comparator.comparingLong(ReadPosition::offset))
-                            .orElseThrow())
+                            .min(Comparator.comparingLong(ReadPosition::offset)))
+                    .flatMap(Optional::stream)
                     .toList();
+        }
+
+        private CompletableFuture<Boolean> copyDueRecords(List<ReplayOffsets> needed, StreamEntry stream, List<ReadPosition> starts) {
             RetentionMonitor monitor = getMonitor(stream);
             // A dataflow that reads its archive advances without reading the records that expire next.
             skipsBackoff = isExpiringInStall(needed.getFirst().reader(), monitor, starts)
@@ -218,6 +267,7 @@ public final class SourceArchiver {
                             earlyEnds -> copyRanges(
                                     stream,
                                     IntStream.range(0, starts.size())
+                                            .filter(index -> tail == null || !tail.hasPartition(index))
                                             .mapToObj(index -> new StreamCopier.CopyRange(
                                                     index,
                                                     starts.get(index),
@@ -284,14 +334,17 @@ public final class SourceArchiver {
                     && ranges.stream().allMatch(range -> range.start().offset() >= range.endOffset())) {
                 return CompletableFuture.completedFuture(false);
             }
+            return openCopier(stream).thenCompose(copier -> copier.copyRecords(ranges));
+        }
+
+        private CompletableFuture<StreamCopier> openCopier(StreamEntry stream) {
             if (reader == null) {
                 reader = log.openPriorityReader();
                 archive.scope.addCloseAction(reader::close);
             }
             LogReader source = reader;
             return archive.openWriter()
-                    .thenCompose(writer ->
-                            new StreamCopier(log, source, writer, copyThread, input, stream).copyRecords(ranges));
+                    .thenApply(writer -> new StreamCopier(log, source, writer, copyThread, input, stream));
         }
     }
 
@@ -316,8 +369,8 @@ public final class SourceArchiver {
             checkpoint = new ReplayMark(dataflowId, Long.MIN_VALUE, List.of());
         }
 
-        void addInput(DataflowInput input) {
-            inputs.computeIfAbsent(input.index(), _ -> new InputArchive(this, input));
+        InputArchive getInput(DataflowInput input) {
+            return inputs.computeIfAbsent(input.index(), _ -> new InputArchive(this, input));
         }
 
         void startPass() {

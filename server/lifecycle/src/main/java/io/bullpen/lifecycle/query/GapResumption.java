@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import java.util.function.ToLongFunction;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
 /**
  * {@code ALTER TABLE ... RESUME AFTER GAP}. Published results depend on records that are gone, so no state that agrees with
  * them can be rebuilt. One transaction replaces the failed dataflows by new ones whose queries start above the lost records.
+ * A stateless query needs none of them for its other results, so it continues where it stopped.
  * It includes every failed dataflow that shares a stream with one of them, because a stream has one history for all.
  */
 public final class GapResumption {
@@ -124,6 +126,10 @@ public final class GapResumption {
                         Math::max);
     }
 
+    private static boolean isStateless(QueryEntry entry) {
+        return entry.query().plan().isStateless();
+    }
+
     private long findMinStartNanos(QueryEntry old) {
         long dataflowNanos =
                 CatalogLookup.getDataflow(context.catalog(), getLastWriter(old)).startNanos();
@@ -142,9 +148,16 @@ public final class GapResumption {
                         new ClusterControl.Hold.Nothing(),
                         (latest, _) -> CompletableFuture.completedFuture(listChanges(latest, starts, gaps))))
                 .thenApply(recorded -> {
-                    context.notices()
-                            .accept("%d queries continue at %s UTC with empty state"
-                                    .formatted(queries.size(), ValueText.formatTimestamp(endNanos)));
+                    long statelessCount = queries.stream().filter(GapResumption::isStateless).count();
+                    if (statelessCount < queries.size()) {
+                        context.notices()
+                                .accept("%d queries continue at %s UTC with empty state"
+                                        .formatted(queries.size() - statelessCount, ValueText.formatTimestamp(endNanos)));
+                    }
+                    if (statelessCount > 0) {
+                        context.notices()
+                                .accept("%d queries without state continue with all remaining records".formatted(statelessCount));
+                    }
                     return recorded;
                 });
     }
@@ -233,7 +246,9 @@ public final class GapResumption {
             Optional.ofNullable(start.replacement()).ifPresent(changes::add);
         }
         changes.addAll(gaps);
-        long startNanos = gaps.getFirst().endNanos();
+        ToLongFunction<QueryEntry> findStartNanos = query -> isStateless(query)
+                ? Math.max(findEarliestCutNanos(), findMinStartNanos(query))
+                : Math.max(gaps.getFirst().endNanos(), findMinStartNanos(query));
         Map<QueryGroup, DataflowEntry> successors = new HashMap<>();
         for (int index = 0; index < queries.size(); index++) {
             QueryVersion version = createVersion(queries.get(index));
@@ -244,6 +259,10 @@ public final class GapResumption {
                         .flatMap(input ->
                                 input.qualifyPoints(Objects.requireNonNull(pointsByTable.get(input.table()))).stream())
                         .toList();
+                long startNanos = queries.stream()
+                        .filter(query -> CatalogLookup.getDataflow(context.catalog(), query).getGroup().equals(group))
+                        .mapToLong(findStartNanos)
+                        .reduce(gaps.getFirst().endNanos(), Math::min);
                 Catalog changed = latest.apply(changes);
                 DataflowEntry created = Dataflows.createDataflow(
                         changed, Math.max(minDataflowId, changed.nextId()), group, startNanos, points);
@@ -254,7 +273,7 @@ public final class GapResumption {
             changes.add(version.toEntry(
                     latest.nextId() + index,
                     successor,
-                    Math.max(startNanos, findMinStartNanos(queries.get(index))),
+                    findStartNanos.applyAsLong(queries.get(index)),
                     List.of()));
         }
         return changes;

@@ -131,7 +131,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                         > StartPoints.findLastPointBefore(ownMarks, point.partition(), cutNanos)
                                 .offset())
                 .toList();
-        return loss.boundLostNanos(pointsAfterLoss, retained, getNowNanos())
+        return loss.boundLostNanos(pointsAfterLoss, retained, cutNanos, getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), null, points, lostNanos));
     }
 
@@ -207,7 +207,7 @@ record StreamRestart(ChangeContext context, StreamEntry stream, List<DataflowEnt
                     "its topic was replaced or truncated, and not all of its queries have failed; drop the others");
         }
         return new SourceLoss(context.log(), context.executor(), replacement)
-                .boundLostNanos(points, retained, getNowNanos())
+                .boundLostNanos(points, retained, Long.MAX_VALUE, getNowNanos())
                 .thenApply(lostNanos -> new Start(getTable(), replacement, points, lostNanos));
     }
 

@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle.source;
 
+import static io.bullpen.data.SaturatingMath.addSaturated;
+
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReplayMark;
@@ -36,6 +38,11 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
 
     /** The first record alone could be late, and so lie below the lost ones. */
     private static final int SCANNED_OFFSET_COUNT = 100;
+
+    private static final int ORDERED_ROW_COUNT = 3;
+
+    /** Many records can share one time, so the search for ordered rows goes further. */
+    private static final int MAX_ORDERED_OFFSET_COUNT = 10_000;
 
     /** Returns true if a record below one of the {@code retained} {@code readPositions} was truncated. */
     public CompletableFuture<Boolean> checkTruncated(
@@ -189,24 +196,39 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     /**
      * Returns an event time above the records that were lost before {@code firstPoints}, or {@code Long.MIN_VALUE} without
      * points. An accepted record is at most {@code 'max-future-skew'} ahead of a time at which it existed: the broker's
-     * timestamp of a successor, or else {@code nowNanos}. The times that producers have set prove nothing, because every
-     * successor can be late. They count only in a table without that option, for which no bound exists.
+     * timestamp of a successor, or else {@code nowNanos}. In a table without that option, no bound exists.
+     *
+     * <p>Where producers set the timestamps, successors that are not late bound the lost records instead. They count as such once
+     * {@link #ORDERED_ROW_COUNT} of them have each exceeded {@code cutNanos} and all earlier ones, which a burst of late rows does not.
+     *
+     * @param cutNanos a time that the partitions had reached before the loss, or {@code Long.MAX_VALUE} if the feed may have changed
      */
     public CompletableFuture<Long> boundLostNanos(
-            List<SourcePoint> firstPoints, List<OffsetRange> retained, long nowNanos) {
+            List<SourcePoint> firstPoints, List<OffsetRange> retained, long cutNanos, long nowNanos) {
         List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(retained.size(), new OffsetRange(0, 0)));
         for (SourcePoint point : firstPoints) {
             long endOffset = Math.min(
-                    point.offset() + SCANNED_OFFSET_COUNT,
+                    point.offset() + (stream.table().maxFutureSkewNanos() == null ? SCANNED_OFFSET_COUNT : MAX_ORDERED_OFFSET_COUNT),
                     retained.get(point.partition()).end());
             ranges.set(point.partition(), new OffsetRange(point.offset(), endOffset));
         }
         Long maxSkewNanos = stream.table().maxFutureSkewNanos();
         Map<Integer, Long> appendTimes = new HashMap<>();
+        Map<Integer, List<Long>> orderedTimes = new HashMap<>();
         LongSummaryStatistics eventTimes = new LongSummaryStatistics();
         TopicScanner.Visitor visitor = (partition, record, kind, classifier) -> {
             if (record.hasLogAppendTime()) {
                 appendTimes.putIfAbsent(partition, TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis() + 1));
+            } else if (maxSkewNanos != null && kind == RecordClassifier.Kind.ROW) {
+                List<Long> times = orderedTimes.computeIfAbsent(partition, _ -> new ArrayList<>());
+                long timeNanos = classifier.getTimeNanos();
+                if (times.size() < ORDERED_ROW_COUNT && timeNanos > (times.isEmpty() ? cutNanos : times.getLast())) {
+                    times.add(timeNanos);
+                }
+                if (times.size() == ORDERED_ROW_COUNT) {
+                    appendTimes.putIfAbsent(
+                            partition, Math.min(nowNanos, addSaturated(times.getLast(), stream.table().latenessNanos())));
+                }
             }
             if (maxSkewNanos == null && kind == RecordClassifier.Kind.ROW) {
                 eventTimes.accept(classifier.getTimeNanos() + stream.table().latenessNanos() + 1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +76,6 @@ class GapEndTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K14b", message = "results of the retained backlog")
     void resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry() {
         log.useCreateTime("events");
         runAndStopNodes();
