@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.archive;
 
+import java.util.function.IntPredicate;
+import io.bullpen.environment.log.RemoteTopic;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -23,10 +27,18 @@ import java.util.concurrent.CompletableFuture;
  * timestamps is recent. A fetch is always waiting at the broker, and its records stay in memory until a {@link StreamCopier}
  * takes them. So neither a commit nor a busy thread leaves a gap in which the broker could delete unread records.
  *
+ * <p>A fetch returns with the first partition that has a record, and misses the others until it is repeated. So partitions that
+ * have had an old record also get a fetch of their own. The results overlap, and the archive's readers accept that.
+ *
  * <p>Any thread may call it. It continues on the thread that completes a fetch.
  */
 public final class TailReader implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TailReader.class);
     private static final int FETCH_WAIT_MILLIS = 500;
+
+    /** Each group of partitions has a connection and a thread. */
+    private static final int MAX_GROUP_COUNT = 16;
+
     private static final int FETCH_BYTES = 2 << 20;
     private static final int MAX_DECOMPRESSED_BYTES = 8 << 20;
 
@@ -36,19 +48,19 @@ public final class TailReader implements AutoCloseable {
     private final LogService log;
     private final String topic;
     private final String topicId;
-    private final LogReader reader;
+    private final List<Fetcher> fetchers = new ArrayList<>();
     private final Map<Integer, ReadPosition> positionsByPartition = new TreeMap<>();
     private final Set<Integer> releasedPartitions = new TreeSet<>();
     private final List<CopiedBlock> blocks = new ArrayList<>();
+    private final Set<Integer> fetchedGroups = new TreeSet<>();
     private long bufferedBytes;
     private long minRecentMillis;
-    private boolean fetching;
 
     public TailReader(LogService log, StreamEntry stream) {
         this.log = log;
         topic = stream.table().topic();
         topicId = stream.topicId();
-        reader = log.openPriorityReader();
+        fetchers.add(new Fetcher(_ -> true));
     }
 
     /**
@@ -98,29 +110,52 @@ public final class TailReader implements AutoCloseable {
     @Override
     public synchronized void close() {
         positionsByPartition.clear();
-        reader.close();
+        fetchers.forEach(fetcher -> fetcher.reader.close());
     }
 
     private void tryFetch() {
-        if (fetching || positionsByPartition.isEmpty() || bufferedBytes >= MAX_BUFFERED_BYTES) {
-            return;
+        if (bufferedBytes < MAX_BUFFERED_BYTES) {
+            List.copyOf(fetchers).forEach(Fetcher::tryFetch);
         }
-        fetching = true;
-        List<PartitionFetch> requests = new ArrayList<>();
-        positionsByPartition.forEach((partition, position) -> requests.add(new PartitionFetch(
-                        new LogPartition(topic, partition),
-                        topicId,
-                        position.offset(),
-                        FETCH_BYTES / positionsByPartition.size(),
-                        position.leaderEpoch())
-                .withUncommitted()));
-        // Retention does not wait for an open transaction either.
-        var _ = reader.fetch(requests, FETCH_WAIT_MILLIS)
-                .thenAccept(results -> addBlocks(requests, results))
-                .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
-                        ? log.listAvailableOffsets(topic).thenAccept(this::skipRemovedRecords)
-                        : CompletableFuture.failedFuture(failure))
-                .whenComplete((_, failure) -> finishFetch(failure == null));
+    }
+
+    private final class Fetcher {
+        private final LogReader reader = log.openPriorityReader();
+        private final IntPredicate selector;
+        private boolean fetching;
+
+        Fetcher(IntPredicate selector) {
+            this.selector = selector;
+        }
+
+        /** Retention does not wait for an open transaction, so this includes uncommitted records. */
+        void tryFetch() {
+            if (fetching) {
+                return;
+            }
+            List<PartitionFetch> requests = new ArrayList<>();
+            positionsByPartition.forEach((partition, position) -> {
+                if (selector.test(partition)) {
+                    requests.add(new PartitionFetch(
+                                    new LogPartition(topic, partition),
+                                    topicId,
+                                    position.offset(),
+                                    FETCH_BYTES / positionsByPartition.size(),
+                                    position.leaderEpoch())
+                            .withUncommitted());
+                }
+            });
+            if (requests.isEmpty()) {
+                return;
+            }
+            fetching = true;
+            var _ = reader.fetch(requests, FETCH_WAIT_MILLIS)
+                    .thenAccept(results -> addBlocks(requests, results))
+                    .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
+                            ? log.listAvailableOffsets(topic).thenAccept(retained -> skipRemovedRecords(requests, retained))
+                            : CompletableFuture.failedFuture(failure))
+                    .whenComplete((_, failure) -> finishFetch(this, requests, failure == null));
+        }
     }
 
     private synchronized void addBlocks(List<PartitionFetch> requests, List<FetchedRecords> results) {
@@ -128,13 +163,18 @@ public final class TailReader implements AutoCloseable {
             PartitionFetch request = requests.get(index);
             FetchedRecords fetched = results.get(index);
             int partition = request.partition().index();
-            if (fetched.nextOffset() <= request.offset() || !positionsByPartition.containsKey(partition)) {
+            ReadPosition position = positionsByPartition.get(partition);
+            if (position == null || fetched.nextOffset() <= position.offset()) {
                 continue;
             }
             CopiedBlock copied = CopiedBlock.copyRecords(request, fetched, MAX_DECOMPRESSED_BYTES / requests.size());
             if (startsWithRecentRecord(copied.block())) {
                 releasePartition(partition);
             } else {
+                int group = partition % MAX_GROUP_COUNT;
+                if (fetchedGroups.add(group)) {
+                    fetchers.add(new Fetcher(other -> other % MAX_GROUP_COUNT == group));
+                }
                 blocks.add(copied);
                 bufferedBytes += copied.countBytes();
                 var end = new ReadPosition(copied.block().offsets().end(), fetched.lastLeaderEpoch());
@@ -150,22 +190,25 @@ public final class TailReader implements AutoCloseable {
     }
 
     /** If retention has not caused the failure, a partition was truncated, which the {@link StreamCopier} handles. */
-    private synchronized void skipRemovedRecords(Map<Integer, OffsetRange> retained) {
-        Map<Integer, ReadPosition> previous = Map.copyOf(positionsByPartition);
-        retained.forEach((partition, range) -> positionsByPartition.computeIfPresent(
-                partition,
-                (_, position) ->
-                        ReadPosition.max(position, new ReadPosition(range.start(), ReadPosition.UNKNOWN_EPOCH))));
-        if (positionsByPartition.equals(previous)) {
-            List.copyOf(positionsByPartition.keySet()).forEach(this::releasePartition);
+    private synchronized void skipRemovedRecords(List<PartitionFetch> requests, Map<Integer, OffsetRange> retained) {
+        retained.forEach((partition, range) -> {
+            ReadPosition position = positionsByPartition.get(partition);
+            if (position != null && position.offset() < range.start()) {
+                LOGGER.info("Retention has removed offsets {} to {} of {} before they were copied",
+                        position.offset(), range.start() - 1, new LogPartition(RemoteTopic.extractName(topic), partition));
+                positionsByPartition.put(partition, new ReadPosition(range.start(), ReadPosition.UNKNOWN_EPOCH));
+            }
+        });
+        if (requests.stream().noneMatch(request -> request.offset() < retained.getOrDefault(request.partition().index(), new OffsetRange(0, 0)).start())) {
+            requests.forEach(request -> releasePartition(request.partition().index()));
         }
     }
 
-    /** A partition without a leader must not keep the {@link StreamCopier} from the others, so a failure releases all. */
-    private synchronized void finishFetch(boolean succeeded) {
-        fetching = false;
+    /** After a failure, the {@link StreamCopier} takes over, because it skips the partitions without a leader. */
+    private synchronized void finishFetch(Fetcher fetcher, List<PartitionFetch> requests, boolean succeeded) {
+        fetcher.fetching = false;
         if (!succeeded) {
-            List.copyOf(positionsByPartition.keySet()).forEach(this::releasePartition);
+            requests.forEach(request -> releasePartition(request.partition().index()));
         }
         tryFetch();
     }

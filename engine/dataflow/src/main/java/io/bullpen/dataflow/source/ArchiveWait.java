@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.source;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
@@ -14,12 +16,13 @@ final class ArchiveWait {
     private static final int TIMEOUT_MILLIS = 10_000;
 
     private static final int RETRY_MILLIS = 50;
-    private static final long NOT_WAITING = Long.MIN_VALUE;
 
     private final Scope scope;
     private final LogService log;
     private final String topic;
-    private long deadlineMillis = NOT_WAITING;
+
+    /** The message of a failure names its partition and offset. */
+    private final Map<String, Long> deadlineMillisByMessage = new HashMap<>();
 
     ArchiveWait(Scope scope, LogService log, String topic) {
         this.scope = scope;
@@ -27,21 +30,20 @@ final class ArchiveWait {
         this.topic = topic;
     }
 
-    void onSuccess() {
-        deadlineMillis = NOT_WAITING;
-    }
-
     /** Later calls either {@code retry}, or {@code failureHandler} with {@code failure}. */
     void onFailure(Throwable failure, Runnable retry, Consumer<Throwable> failureHandler) {
+        String message = String.valueOf(failure.getMessage());
+        Long deadlineMillis = deadlineMillisByMessage.get(message);
+        deadlineMillisByMessage.values().removeIf(other -> other < scope.getElapsedMillis() - TIMEOUT_MILLIS);
         if (!LogException.isDataMissing(failure)) {
             failureHandler.accept(failure);
-        } else if (deadlineMillis == NOT_WAITING) {
+        } else if (deadlineMillis == null) {
             scope.whenDone(
                     log.describeTopic(topic),
                     found -> {
                         boolean hasTail = found.filter(source -> !source.logAppendTime() && source.retentionMillis() >= 0)
                                 .isPresent();
-                        deadlineMillis = scope.getElapsedMillis() + (hasTail ? TIMEOUT_MILLIS : 0);
+                        deadlineMillisByMessage.put(message, scope.getElapsedMillis() + (hasTail ? TIMEOUT_MILLIS : 0));
                         onFailure(failure, retry, failureHandler);
                     },
                     failureHandler);

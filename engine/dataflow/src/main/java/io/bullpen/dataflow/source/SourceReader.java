@@ -252,7 +252,6 @@ public final class SourceReader {
                     for (int index = 0; index < selected.size(); index++) {
                         selected.get(index).getEndOffsetHistory().addSample(results.get(index).endOffset(), fetchStartMillis, scope.getElapsedMillis());
                     }
-                    archiveWait.onSuccess();
                     onFetched(selected, results);
                 },
                 failure -> archiveWait.onFailure(failure, this::resumeFetching, this::onFetchFailure));
