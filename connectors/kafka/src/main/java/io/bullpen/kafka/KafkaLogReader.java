@@ -89,7 +89,8 @@ final class KafkaLogReader implements LogReader {
     public CompletableFuture<Integer> countPartitions(String topic) {
         return session.submitOperation(
                 "count partitions",
-                () -> session.callWithRetries(() -> session.getMetadata().loadPartitions(topic).size()));
+                () -> session.callWithRetries(
+                        () -> session.getMetadata().loadPartitions(topic).size()));
     }
 
     @Override

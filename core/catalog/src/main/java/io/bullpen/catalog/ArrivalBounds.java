@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * The arrival bounds of one partition. A lookup or a change decodes only the blocks that it needs.
  *
- * @param firstReplayableOffset the offset below which bounds were evicted for {@link #computeMaxCount}. Their records count as
+ * @param firstReplayableOffset the offset below which a release up to 0.3.0 has evicted bounds for {@link #computeMaxCount}. Their records count as
  *     removed by retention, because a replay would classify them differently.
  * @param blocks the bounds, disjoint and in offset order
  */
@@ -42,7 +42,7 @@ public record ArrivalBounds(
                 ArrivalBoundBlock.encodeBlocks(bounds));
     }
 
-    /** One of {@code added} replaces the bounds that start within its offsets. Beyond {@code maxCount}, the oldest are evicted. */
+    /** One of {@code added} replaces the bounds that start within its offsets. Beyond {@code maxCount}, which only transactions of format 3 exceed, the oldest are evicted. */
     ArrivalBounds addBounds(List<ArrivalBound> added, int maxCount) {
         long minOffset =
                 added.stream().mapToLong(bound -> bound.offsets().start()).min().orElseThrow();
@@ -109,11 +109,6 @@ public record ArrivalBounds(
                 .filter(block -> !known.contains(block))
                 .flatMap(block -> block.decodeBounds(partition).stream())
                 .filter(bound -> !earlier.findBoundFrom(bound.offsets().start()).equals(Optional.of(bound)));
-    }
-
-    /** Returns true if the records from {@code offset} remain replayable with one more bound, under the limit {@code maxCount}. */
-    public boolean canAddBound(long offset, int maxCount) {
-        return countBounds() < maxCount || findStartOfLast(maxCount - 1) <= offset;
     }
 
     /** Returns the first bound that covers {@code offset} or a later offset. */

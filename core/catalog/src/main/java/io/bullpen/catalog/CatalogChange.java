@@ -1,12 +1,12 @@
 package io.bullpen.catalog;
 
-import java.util.Map;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
+import java.util.Map;
 
 /** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
 public sealed interface CatalogChange

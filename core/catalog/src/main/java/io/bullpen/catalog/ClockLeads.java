@@ -44,7 +44,8 @@ public record ClockLeads(
         long offset = required.offsets().start();
         while (offset < required.offsets().end()) {
             ClockLead recorded = findLead(offset);
-            long endOffset = Math.min(recorded.offsets().end(), required.offsets().end());
+            long endOffset =
+                    Math.min(recorded.offsets().end(), required.offsets().end());
             if (recorded.leadNanos() < required.leadNanos()) {
                 increases.add(required.withOffsets(offset, endOffset));
             }

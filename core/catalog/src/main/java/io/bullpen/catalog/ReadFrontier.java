@@ -14,12 +14,20 @@ import java.util.stream.LongStream;
 public record ReadFrontier(long offset, long releasedNanos) {
     /** Returns the frontier for arrival bounds. */
     public static ReadFrontier of(Catalog catalog, String table, int partition) {
-        return compute(catalog, table, partition, catalog.getStream(table).getArrivalBounds(partition).getEndOffset());
+        return compute(
+                catalog,
+                table,
+                partition,
+                catalog.getStream(table).getArrivalBounds(partition).getEndOffset());
     }
 
     /** Returns the frontier for clock leads. A record within an arrival bound can still get one. */
     public static ReadFrontier ofLeads(Catalog catalog, String table, int partition) {
-        return compute(catalog, table, partition, catalog.getStream(table).getClockLeads(partition).decidedOffset());
+        return compute(
+                catalog,
+                table,
+                partition,
+                catalog.getStream(table).getClockLeads(partition).decidedOffset());
     }
 
     private static ReadFrontier compute(Catalog catalog, String table, int partition, long decidedOffset) {
@@ -68,6 +76,8 @@ public record ReadFrontier(long offset, long releasedNanos) {
      * {@code Long.MAX_VALUE} if that reader has not reached the watermark of that output.
      */
     public long findUnreadOffset(SourcePoint furthestPoint) {
-        return releasedNanos > furthestPoint.watermarkNanos() ? Long.MAX_VALUE : Math.max(offset, furthestPoint.offset());
+        return releasedNanos > furthestPoint.watermarkNanos()
+                ? Long.MAX_VALUE
+                : Math.max(offset, furthestPoint.offset());
     }
 }

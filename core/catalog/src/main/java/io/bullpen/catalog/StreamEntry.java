@@ -120,6 +120,10 @@ public record StreamEntry(
         return boundsByPartition.getOrDefault(partition, new ArrivalBounds(partition, 0, List.of()));
     }
 
+    public boolean canAddArrivalBound(int partition) {
+        return getArrivalBounds(partition).countBounds() < ArrivalBounds.computeMaxCount(partitionCount);
+    }
+
     /** Decodes all arrival bounds, ordered by partition and offset. */
     public List<ArrivalBound> arrivalBounds() {
         return boundsByPartition.values().stream()
@@ -161,8 +165,8 @@ public record StreamEntry(
 
     StreamEntry withClockLeads(List<ClockLead> leads, Map<Integer, Long> decidedOffsets) {
         Map<Integer, ClockLeads> all = new TreeMap<>(leadsByPartition);
-        decidedOffsets.forEach(
-                (partition, offset) -> all.put(partition, getClockLeads(partition).withDecidedOffset(offset)));
+        decidedOffsets.forEach((partition, offset) ->
+                all.put(partition, getClockLeads(partition).withDecidedOffset(offset)));
         leads.forEach(lead -> all.put(
                 lead.partition(),
                 all.getOrDefault(lead.partition(), getClockLeads(lead.partition()))

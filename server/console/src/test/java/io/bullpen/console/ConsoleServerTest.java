@@ -220,8 +220,8 @@ class ConsoleServerTest {
                                     .formatted(table)));
                     changes.add(new StreamEntry((StreamTable) statement.table(), "id", 1, List.of(), Map.of()));
                     var outcomes = new RecentOutcomes(counts, counts, counts, "");
-                    partitions.add(
-                            new TaskStatus.PartitionStatus(table, 0, 0, 0, 0, 0, 0, outcomes, null, null, List.of(), null));
+                    partitions.add(new TaskStatus.PartitionStatus(
+                            table, 0, 0, 0, 0, 0, 0, outcomes, null, null, List.of(), null));
                 });
         changes.add(dataflow.withGeneration(dataflow.proposeGeneration()));
         cluster.catalog = Catalog.EMPTY.apply(changes);

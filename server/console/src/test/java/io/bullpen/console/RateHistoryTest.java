@@ -78,7 +78,8 @@ class RateHistoryTest {
                 generation,
                 0,
                 0,
-                List.of(new TaskStatus.PartitionStatus("events", 0, 0, 10, 0, 0, 0, outcomes, null, null, List.of(), null)),
+                List.of(new TaskStatus.PartitionStatus(
+                        "events", 0, 0, 10, 0, 0, 0, outcomes, null, null, List.of(), null)),
                 RowCounts.ZERO,
                 Map.of(),
                 Map.of(),

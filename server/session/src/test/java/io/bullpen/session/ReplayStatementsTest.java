@@ -106,9 +106,37 @@ class ReplayStatementsTest extends SessionFixture {
                 .isEqualTo(queryRows("SELECT ts FROM trades LIMIT 1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0})
+    void returnsARangeOfRecordsWithoutATimestamp(long timestampMillis) throws InterruptedException {
+        topics.useCreateTime("trades");
+        for (int second = 0; second < 200; second += 10) {
+            String value = "{\"symbol\":\"A\",\"ts\":%d}"
+                    .formatted(Simulator.START_EPOCH_MILLIS + ORIGIN_MILLIS + second * 1000L);
+            topics.appendRecord(
+                    new LogPartition("trades", second / 10 % 2),
+                    timestampMillis,
+                    null,
+                    ByteSlice.ofUtf8(value),
+                    Map.of());
+        }
+
+        assertThat(queryRows(selectSeconds(11, 40))).containsExactly("20", "30", "40");
+    }
+
+    @Test
+    void returnsARecentRangeAfterOldRecordsHaveExpired() throws InterruptedException {
+        topics.declareRetention("trades", 100 * 60_000 - ORIGIN_MILLIS);
+        assertRecentRangeIsReturned();
+    }
+
     @Test
     @ExpectedFailure(bug = "N48", message = "neither a standing query")
-    void returnsARecentRangeAfterOldRecordsHaveExpired() throws InterruptedException {
+    void returnsARecentRangeAfterOldRecordsWereDeleted() throws InterruptedException {
+        assertRecentRangeIsReturned();
+    }
+
+    private void assertRecentRangeIsReturned() throws InterruptedException {
         topics.useCreateTime("trades");
         for (int minute = 0; minute < 400; minute++) {
             long millis = Simulator.START_EPOCH_MILLIS + ORIGIN_MILLIS + (minute - 200) * 60_000L;

@@ -123,7 +123,18 @@ class StatusStatementsTest extends SessionFixture {
                 new TaskStatus.PartitionStatus(
                         "trades", 0, 60, 100, toNanos(9_000), 0, 0, RecentOutcomes.NONE, null, null, List.of(), null),
                 new TaskStatus.PartitionStatus(
-                        "trades", 1, 5, 5, toNanos(1_000), 12_000, 0, RecentOutcomes.NONE, null, null, List.of(), null));
+                        "trades",
+                        1,
+                        5,
+                        5,
+                        toNanos(1_000),
+                        12_000,
+                        0,
+                        RecentOutcomes.NONE,
+                        null,
+                        null,
+                        List.of(),
+                        null));
         TaskStatus task = new TaskStatus(
                 dataflow.id(),
                 1,

@@ -244,7 +244,9 @@ final class SimulatedLogClient implements LogService {
 
         @Override
         public CompletableFuture<Integer> countPartitions(String topic) {
-            return sendRequest(() -> log.describeTopic(topic).map(TopicDescription::partitionCount).orElse(0));
+            return sendRequest(() -> log.describeTopic(topic)
+                    .map(TopicDescription::partitionCount)
+                    .orElse(0));
         }
 
         @Override

@@ -196,7 +196,8 @@ public final class RoutingLogService implements LogService {
             return callReader(log, reader -> reader.fetch(requests, maxWaitMillis));
         }
 
-        private synchronized <T> CompletableFuture<T> callReader(LogService log, Function<LogReader, CompletableFuture<T>> call) {
+        private synchronized <T> CompletableFuture<T> callReader(
+                LogService log, Function<LogReader, CompletableFuture<T>> call) {
             return closed
                     ? CompletableFuture.failedFuture(
                             new LogException(LogException.Reason.UNAVAILABLE, "the reader is closed", null))

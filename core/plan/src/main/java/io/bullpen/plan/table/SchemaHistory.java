@@ -50,8 +50,8 @@ public record SchemaHistory(
     /** The history of a stream that release 0.1.0 stored. */
     public static final String LEGACY_JSON = "{\"legacyEndOffsets\":null}";
 
-    public static final SchemaHistory EMPTY =
-            new SchemaHistory(Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+    public static final SchemaHistory EMPTY = new SchemaHistory(
+            Collections.emptySortedMap(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     public static final int FILE_SCHEMA_ID = 0;
 
     /** The most {@link MissingSchema} entries that {@link #summarizeLookups} lets a partition have. */
@@ -108,7 +108,8 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofMissingSchema(MissingSchema missing) {
-        return new SchemaHistory(EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(
+                EMPTY.schemas, List.of(missing), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofLookups(
@@ -117,7 +118,8 @@ public record SchemaHistory(
     }
 
     public static SchemaHistory ofAddition(ColumnAddition addition) {
-        return new SchemaHistory(EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of(), List.of(), List.of());
+        return new SchemaHistory(
+                EMPTY.schemas, List.of(), List.of(addition), List.of(), List.of(), List.of(), List.of());
     }
 
     public static SchemaHistory ofLegacyEnd(List<Long> endOffsets) {
@@ -126,12 +128,14 @@ public record SchemaHistory(
 
     /** Null for {@code endOffsets} gives all records the lenient rules. */
     public SchemaHistory withLenientEnd(@Nullable List<Long> endOffsets) {
-        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, endOffsets, checkedRanges, timestampEndOffsets);
+        return new SchemaHistory(
+                schemas, missingSchemas, additions, legacyEndOffsets, endOffsets, checkedRanges, timestampEndOffsets);
     }
 
     /** Null for {@code endOffsets} requires a Kafka timestamp of all records. */
     public SchemaHistory withTimestampEnd(@Nullable List<Long> endOffsets) {
-        return new SchemaHistory(schemas, missingSchemas, additions, legacyEndOffsets, lenientEndOffsets, checkedRanges, endOffsets);
+        return new SchemaHistory(
+                schemas, missingSchemas, additions, legacyEndOffsets, lenientEndOffsets, checkedRanges, endOffsets);
     }
 
     /** Returns true if the Kafka timestamp of the record at {@code offset} counts even if it is unset. */
@@ -267,7 +271,7 @@ public record SchemaHistory(
                 List.of().equals(later.legacyEndOffsets) ? legacyEndOffsets : later.legacyEndOffsets,
                 List.of().equals(later.lenientEndOffsets) ? lenientEndOffsets : later.lenientEndOffsets,
                 allRanges,
- List.of().equals(later.timestampEndOffsets) ? timestampEndOffsets : later.timestampEndOffsets);
+                List.of().equals(later.timestampEndOffsets) ? timestampEndOffsets : later.timestampEndOffsets);
     }
 
     /** Returns the part that holds for any topic. */

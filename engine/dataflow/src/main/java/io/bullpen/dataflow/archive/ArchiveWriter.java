@@ -12,14 +12,12 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,11 +91,14 @@ public final class ArchiveWriter implements AutoCloseable {
             for (CopiedBlock copied : blocks) {
                 int id = input.toPartitionId(copied.getPartition());
                 ByteSlice bytes = copied.block().encodeBlock();
-                chunks.add(StoredFormat.ARCHIVE.encodeRecords(topic.getBlockPartition(id), Integer.toString(id), bytes));
+                chunks.add(
+                        StoredFormat.ARCHIVE.encodeRecords(topic.getBlockPartition(id), Integer.toString(id), bytes));
                 byteCount += bytes.length();
                 partitions.put(
                         id,
-                        partitions.getOrDefault(id, ArchivedPartition.EMPTY).withBlock(copied.request(), copied.fetched()));
+                        partitions
+                                .getOrDefault(id, ArchivedPartition.EMPTY)
+                                .withBlock(copied.request(), copied.fetched()));
             }
             return commitBlocks(chunks, new ArchiveSummary(byteCount, partitions));
         });

@@ -18,6 +18,6 @@ record CopiedBlock(PartitionFetch request, FetchedRecords fetched, ArchiveBlock 
     }
 
     long countBytes() {
-        return OVERHEAD_BYTES + block.records().length();
+        return (long) OVERHEAD_BYTES + block.records().length();
     }
 }

@@ -229,7 +229,8 @@ public final class FallbackReader implements LogReader {
         return requests.stream()
                 .map(request -> answered.contains(request)
                         ? answers.get(answered.indexOf(request))
-                        : createEmptyResult(request.offset(), getSourceOffsets(request).end()))
+                        : createEmptyResult(
+                                request.offset(), getSourceOffsets(request).end()))
                 .toList();
     }
 
@@ -237,7 +238,13 @@ public final class FallbackReader implements LogReader {
     public static FetchedRecords createEmptyResult(long offset, long endOffset) {
         ArchiveBlock block = ArchiveBlock.createEmpty(offset);
         return new FetchedRecords(
-                block.openCursor(_ -> false, _ -> { throw new IllegalStateException("an empty block has no batch"); }), offset, endOffset, block.leaderEpoch(), List.of());
+                block.openCursor(_ -> false, _ -> {
+                    throw new IllegalStateException("an empty block has no batch");
+                }),
+                offset,
+                endOffset,
+                block.leaderEpoch(),
+                List.of());
     }
 
     private FetchedRecords toResult(PartitionFetch request, ArchiveBlock block, long nextOffset, LongPredicate filter) {

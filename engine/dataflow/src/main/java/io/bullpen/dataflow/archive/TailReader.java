@@ -1,9 +1,5 @@
 package io.bullpen.dataflow.archive;
 
-import java.util.function.IntPredicate;
-import io.bullpen.environment.log.RemoteTopic;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;
@@ -14,6 +10,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.environment.log.RemoteTopic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the partitions from which retention can remove a record at any moment after its arrival, because none of their
@@ -152,7 +152,8 @@ public final class TailReader implements AutoCloseable {
             var _ = reader.fetch(requests, FETCH_WAIT_MILLIS)
                     .thenAccept(results -> addBlocks(requests, results))
                     .exceptionallyCompose(failure -> LogException.isDataMissing(failure)
-                            ? log.listAvailableOffsets(topic).thenAccept(retained -> skipRemovedRecords(requests, retained))
+                            ? log.listAvailableOffsets(topic)
+                                    .thenAccept(retained -> skipRemovedRecords(requests, retained))
                             : CompletableFuture.failedFuture(failure))
                     .whenComplete((_, failure) -> finishFetch(this, requests, failure == null));
         }
@@ -194,12 +195,18 @@ public final class TailReader implements AutoCloseable {
         retained.forEach((partition, range) -> {
             ReadPosition position = positionsByPartition.get(partition);
             if (position != null && position.offset() < range.start()) {
-                LOGGER.info("Retention has removed offsets {} to {} of {} before they were copied",
-                        position.offset(), range.start() - 1, new LogPartition(RemoteTopic.extractName(topic), partition));
+                LOGGER.info(
+                        "Retention has removed offsets {} to {} of {} before they were copied",
+                        position.offset(),
+                        range.start() - 1,
+                        new LogPartition(RemoteTopic.extractName(topic), partition));
                 positionsByPartition.put(partition, new ReadPosition(range.start(), ReadPosition.UNKNOWN_EPOCH));
             }
         });
-        if (requests.stream().noneMatch(request -> request.offset() < retained.getOrDefault(request.partition().index(), new OffsetRange(0, 0)).start())) {
+        if (requests.stream()
+                .noneMatch(request -> request.offset()
+                        < retained.getOrDefault(request.partition().index(), new OffsetRange(0, 0))
+                                .start())) {
             requests.forEach(request -> releasePartition(request.partition().index()));
         }
     }

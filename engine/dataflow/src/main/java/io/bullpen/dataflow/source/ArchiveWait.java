@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.source;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -41,7 +41,8 @@ final class ArchiveWait {
             scope.whenDone(
                     log.describeTopic(topic),
                     found -> {
-                        boolean hasTail = found.filter(source -> !source.logAppendTime() && source.retentionMillis() >= 0)
+                        boolean hasTail = found.filter(
+                                        source -> !source.logAppendTime() && source.retentionMillis() >= 0)
                                 .isPresent();
                         deadlineMillisByMessage.put(message, scope.getElapsedMillis() + (hasTail ? TIMEOUT_MILLIS : 0));
                         onFailure(failure, retry, failureHandler);

@@ -94,8 +94,14 @@ final class ArrivalCheck {
         maxAdmittedNanos = Math.max(maxAdmittedNanos, timeNanos);
     }
 
-    /** Returns true if the catalog determines the outcome of the record at {@code offset}, whatever its time. */
+    /**
+     * Returns true if the catalog determines the outcome of the record at {@code offset}, whatever its time. A partition that
+     * has its limit of bounds accepts the record, and a clock lead keeps it from making others late.
+     */
     boolean isDecided(long offset, long watermarkNanos) {
+        if (!catalog.getStream(table).canAddArrivalBound(partition)) {
+            return true;
+        }
         if (frontier == null) {
             frontier = ReadFrontier.of(catalog, table, partition);
         }

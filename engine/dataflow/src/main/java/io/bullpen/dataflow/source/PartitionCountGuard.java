@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.dataflow.archive.FallbackReader;
-import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.PartitionFetch;
 import java.util.concurrent.CompletableFuture;
 
 /**

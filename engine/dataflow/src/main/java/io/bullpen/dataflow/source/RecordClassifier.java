@@ -190,7 +190,9 @@ public final class RecordClassifier {
         while (count < validCount
                 && Integer.compareUnsigned(record.getValueLength(), MAX_ORDINARY_BYTES) <= 0
                 && record.getOffset() == firstOffset + count
-                && (!usesLogTimestamp || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos || lacksTimestamp(partition, record))) {
+                && (!usesLogTimestamp
+                        || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos
+                        || lacksTimestamp(partition, record))) {
             if (++count < validCount) {
                 record.advance();
             }

@@ -1,12 +1,11 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.dataflow.protocol.BoundRequest;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.protocol.BoundRequest;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;

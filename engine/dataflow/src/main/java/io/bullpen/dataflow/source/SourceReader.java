@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import java.util.stream.Stream;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Generation;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a task's partitions of one stream as its steps need them, and passes the records to a {@link RecordConsumer}. */
@@ -250,7 +250,9 @@ public final class SourceReader {
                         : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
                 results -> {
                     for (int index = 0; index < selected.size(); index++) {
-                        selected.get(index).getEndOffsetHistory().addSample(results.get(index).endOffset(), fetchStartMillis, scope.getElapsedMillis());
+                        selected.get(index)
+                                .getEndOffsetHistory()
+                                .addSample(results.get(index).endOffset(), fetchStartMillis, scope.getElapsedMillis());
                     }
                     onFetched(selected, results);
                 },
@@ -263,7 +265,9 @@ public final class SourceReader {
         return requests.getFirst().partition().index() == PartitionCountGuard.GUARDED_PARTITION
                 ? fetch.thenCompose(results -> partitionCountGuard
                         .confirmRecords(source, requests.getFirst(), results.getFirst())
-                        .thenApply(first -> Stream.concat(Stream.of(first), results.stream().skip(1)).toList()))
+                        .thenApply(first -> Stream.concat(
+                                        Stream.of(first), results.stream().skip(1))
+                                .toList()))
                 : fetch;
     }
 
@@ -284,7 +288,9 @@ public final class SourceReader {
                     for (SourcePartition partition : due) {
                         OffsetRange range = retained.get(partition.getIndex());
                         if (range != null) {
-                            partition.getEndOffsetHistory().addSample(range.end(), requestMillis, scope.getElapsedMillis());
+                            partition
+                                    .getEndOffsetHistory()
+                                    .addSample(range.end(), requestMillis, scope.getElapsedMillis());
                         }
                     }
                 },

@@ -24,7 +24,8 @@ class TruncationGuardTest {
 
     @Test
     void acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt() {
-        var unrecorded = new SchemaHistory(SchemaHistory.EMPTY.schemas(), List.of(), List.of(), null, null, List.of(), null);
+        var unrecorded =
+                new SchemaHistory(SchemaHistory.EMPTY.schemas(), List.of(), List.of(), null, null, List.of(), null);
 
         assertThat(createGuard().admitFetch(EPOCH_START, FETCHED, unrecorded)).isTrue();
         assertThat(createGuard().admitFetch(EPOCH_START, FETCHED, SchemaHistory.ofLegacyEnd(List.of(30L))))

@@ -75,7 +75,9 @@ public final class Membership {
                 member.getDetector().onProbe();
                 sender.accept(
                         member.getAddress(),
-                        new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(),
+                        new NodeMessage.Probe(
+                                clock.getElapsedMillis(),
+                                clock.getEpochMillis(),
                                 benchmarksAll || member.getSpeed().isSlow()));
                 member.unlinkedPeers.forEach(peer -> sender.accept(
                         member.getAddress(),
@@ -89,7 +91,9 @@ public final class Membership {
             member.getDetector().onProbeReply();
             if (member.getSpeed().addRoundTrip(clock.getElapsedMillis() - reply.probeMillis())) {
                 sender.accept(
-                        member.getAddress(), new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), /* benchmark= */ false));
+                        member.getAddress(),
+                        new NodeMessage.Probe(
+                                clock.getElapsedMillis(), clock.getEpochMillis(), /* benchmark= */ false));
             }
         });
     }

@@ -1,17 +1,16 @@
 package io.bullpen.cluster.source;
 
-import java.util.TreeMap;
-import io.bullpen.dataflow.protocol.LeadRequest;
-import io.bullpen.catalog.ClockLeads;
-import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ClockLead;
+import io.bullpen.catalog.ClockLeads;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.BoundRequest;
+import io.bullpen.dataflow.protocol.LeadRequest;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -104,7 +104,9 @@ public final class ArrivalRecorder {
                     } else if (request.lead().offsets().start() < unreadOffset) {
                         decidedOffsets.put(partition, unreadOffset);
                     } else {
-                        leads.addAll(catalog.getStream(table).getClockLeads(partition).listIncreases(request.lead()));
+                        leads.addAll(catalog.getStream(table)
+                                .getClockLeads(partition)
+                                .listIncreases(request.lead()));
                     }
                 }));
         return new CatalogChange.SetClockLeads(table, leads, decidedOffsets);
@@ -118,7 +120,8 @@ public final class ArrivalRecorder {
         // A status can be older than the transaction that has answered it.
         ClockLeads recorded = catalog.getStream(reader.table()).getClockLeads(reader.partition());
         boolean answered = request.increase()
-                ? recorded.findLead(reader.nextOffset()).leadNanos() >= request.lead().leadNanos()
+                ? recorded.findLead(reader.nextOffset()).leadNanos()
+                        >= request.lead().leadNanos()
                 : recorded.getOpenLeadNanos() <= request.lead().leadNanos();
         return !answered
                 && !ReadFrontier.ofLeads(catalog, reader.table(), reader.partition())
@@ -169,9 +172,7 @@ public final class ArrivalRecorder {
                 : new ArrivalBound(partition, new OffsetRange(waiting.nextOffset(), endOffset), nowNanos);
         return tryMergeLastTwo(recorded.listLastTwo(), request.sincePreviousBound(), nowNanos, skewNanos)
                 .map(merged -> List.of(merged, added))
-                .orElseGet(() -> recorded.canAddBound(findReplayOffset(catalog, table.name(), partition), maxCount)
-                        ? List.of(added)
-                        : List.of());
+                .orElseGet(() -> List.of(added));
     }
 
     /** Returns a bound for each sample of {@code request}, with the time at which the {@code waiting} reader took it. */
@@ -219,18 +220,9 @@ public final class ArrivalRecorder {
                         .agreesWith(recorded.listLastTwo().getLast().offsets().start(), limitNanos);
     }
 
-    /** Returns the lowest offset of {@code partition} that a recovery would read. */
-    private long findReplayOffset(Catalog catalog, String table, int partition) {
-        return catalog.listDataflows(table).stream()
-                .filter(dataflow -> dataflow.error() == null)
-                .mapToLong(dataflow ->
-                        control.getStatus().findCheckpoint(dataflow, table).getOffset(partition))
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
     private static boolean isWaiting(Catalog catalog, TaskStatus.PartitionStatus reader) {
         return reader.boundRequest() != null
+                && catalog.getStream(reader.table()).canAddArrivalBound(reader.partition())
                 && !ReadFrontier.of(catalog, reader.table(), reader.partition())
                         .hasPassed(reader.nextOffset(), reader.watermarkNanos());
     }

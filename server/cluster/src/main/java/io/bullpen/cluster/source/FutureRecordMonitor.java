@@ -1,16 +1,12 @@
 package io.bullpen.cluster.source;
 
-import java.util.stream.LongStream;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.Objects;
-import io.bullpen.catalog.LeadPolicy;
-import io.bullpen.catalog.ClockLeads;
-import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ClockLead;
+import io.bullpen.catalog.ClockLeads;
+import io.bullpen.catalog.LeadPolicy;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.SourcePoint;
@@ -29,11 +25,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -98,7 +97,8 @@ public final class FutureRecordMonitor {
         StreamMonitor(StreamEntry stream) {
             this.stream = stream;
             table = stream.table().name();
-            search = new FutureRecordSearch(log, scanThread, () -> control.raiseToWorkerClock(term.getEpochNanos()), stream);
+            search = new FutureRecordSearch(
+                    log, scanThread, () -> control.raiseToWorkerClock(term.getEpochNanos()), stream);
         }
 
         boolean isCurrent(Catalog catalog) {
@@ -130,10 +130,12 @@ public final class FutureRecordMonitor {
                 return CompletableFuture.allOf();
             }
             List<SourcePoint> readers = listReaders(catalog, control.getStatus());
-            search.skipBoundedRecords(partition -> findReadOffset(ReadFrontier.of(catalog, table, partition), partition, readers));
+            search.skipBoundedRecords(
+                    partition -> findReadOffset(ReadFrontier.of(catalog, table, partition), partition, readers));
             return search.findLeads(
                             catalog.getStream(table),
-                            partition -> findReadOffset(ReadFrontier.ofLeads(catalog, table, partition), partition, readers))
+                            partition ->
+                                    findReadOffset(ReadFrontier.ofLeads(catalog, table, partition), partition, readers))
                     .thenAcceptAsync(found -> found.forEach(leads -> addLeads(catalog, leads)), term)
                     .exceptionally(_ -> null)
                     .thenComposeAsync(
@@ -154,7 +156,8 @@ public final class FutureRecordMonitor {
                         Long lastMillis = lastLeadMillisByPartition.put(partition, nowMillis);
                         long quietMillis = lastMillis == null ? Long.MAX_VALUE : nowMillis - lastMillis;
                         if (pendingLeads.size() < MAX_PENDING_COUNT * stream.partitionCount()) {
-                            pendingLeads.add(policy.chooseLead(observed, observed.offsets().end(), quietMillis));
+                            pendingLeads.add(policy.chooseLead(
+                                    observed, observed.offsets().end(), quietMillis));
                         }
                     });
         }
@@ -195,11 +198,13 @@ public final class FutureRecordMonitor {
             pendingByPartition.values().removeIf(List::isEmpty);
             // A reader that has reached the first record of a lead has judged it, and judges the others.
             pendingLeads.removeIf(lead -> lead.offsets().start()
-                    < findReadOffset(ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), readers));
+                    < findReadOffset(
+                            ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), readers));
             boolean hasReaders = hasReaders();
             if (listPendingPartitions().stream()
-                            .allMatch(partition ->
-                                    hasReaders && findUnreadOffset(ReadFrontier.of(catalog, table, partition), partition, readers) == Long.MAX_VALUE)
+                            .allMatch(partition -> hasReaders
+                                    && findUnreadOffset(ReadFrontier.of(catalog, table, partition), partition, readers)
+                                            == Long.MAX_VALUE)
                     || !catalog.listDataflows(table).stream()
                             .allMatch(dataflow -> status.isRunning(dataflow)
                                     || dataflow.isStopped()
@@ -347,7 +352,6 @@ public final class FutureRecordMonitor {
                     && latest.getArrivalBounds(partition).countBounds()
                             < ArrivalBounds.computeMaxCount(latest.partitionCount()) / limitDivisor;
         }
-
     }
 
     /** Returns the highest offset that {@code frontier} or {@code points} show as read or decided. */

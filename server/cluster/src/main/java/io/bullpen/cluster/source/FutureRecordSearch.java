@@ -4,7 +4,6 @@ import static io.bullpen.data.SaturatingMath.addSaturated;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.function.IntPredicate;
 import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Vector;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -108,7 +108,8 @@ public final class FutureRecordSearch {
                 .thenCompose(first -> first.isEmpty()
                         ? CompletableFuture.completedFuture(first)
                         : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
-                                .thenApply(second -> Stream.of(first, selectMatches(second), listDueOffsets(limitMillis, usesScan))
+                                .thenApply(second -> Stream.of(
+                                                first, selectMatches(second), listDueOffsets(limitMillis, usesScan))
                                         .flatMap(offsets -> offsets.entrySet().stream())
                                         .collect(Collectors.toMap(
                                                 Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new))));
@@ -170,14 +171,16 @@ public final class FutureRecordSearch {
 
     /** Forgets the records that need no bound, which lie below the {@code endOffsets} of their partitions. */
     void skipBoundedRecords(IntToLongFunction endOffsets) {
-        scansByPartition.replaceAll((partition, scanned) -> scanned.lastFutureOffset() < endOffsets.applyAsLong(partition)
-                ? new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE)
-                : scanned);
+        scansByPartition.replaceAll(
+                (partition, scanned) -> scanned.lastFutureOffset() < endOffsets.applyAsLong(partition)
+                        ? new ScannedRecords(scanned.endOffset(), -1, Long.MAX_VALUE)
+                        : scanned);
     }
 
     private Map<Integer, Long> listDueOffsets(long limitMillis, IntPredicate usesScan) {
         return scansByPartition.entrySet().stream()
-                .filter(scan -> usesScan.test(scan.getKey()) && scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
+                .filter(scan -> usesScan.test(scan.getKey())
+                        && scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, scan -> scan.getValue().lastFutureOffset()));
     }
@@ -230,7 +233,9 @@ public final class FutureRecordSearch {
                     partition,
                     new ScannedRecords(fetched.endOffset(), fetched.endOffset() - 1, NANOSECONDS.toMillis(limitNanos)));
             var unfetched = new ClockLead(
-                    partition, new OffsetRange(fetched.nextOffset(), fetched.endOffset()), computeLead(partition, limitNanos));
+                    partition,
+                    new OffsetRange(fetched.nextOffset(), fetched.endOffset()),
+                    computeLead(partition, limitNanos));
             return new Leads(partition, withinSkew, beyondSkew, unfetched);
         }
 
@@ -261,9 +266,7 @@ public final class FutureRecordSearch {
 
         private long computeLead(int partition, long timeNanos) {
             Long minArrivalNanos = minArrivalNanosByPartition.get(partition);
-            return minArrivalNanos == null
-                    ? ClockLead.UNKNOWN_NANOS
-                    : timeNanos - Math.min(minArrivalNanos, nowNanos);
+            return minArrivalNanos == null ? ClockLead.UNKNOWN_NANOS : timeNanos - Math.min(minArrivalNanos, nowNanos);
         }
     }
 }

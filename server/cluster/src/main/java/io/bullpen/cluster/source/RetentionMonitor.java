@@ -1,9 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Set;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -17,10 +13,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -138,7 +138,9 @@ final class RetentionMonitor implements AutoCloseable {
                                 },
                                 term),
                 _ -> deferNextPoll(
-                        retentionBytes < 0 ? Math.clamp(getMarginMillis() / POLLS_PER_MARGIN, MIN_POLL_MILLIS, MAX_POLL_MILLIS) : MIN_POLL_MILLIS),
+                        retentionBytes < 0
+                                ? Math.clamp(getMarginMillis() / POLLS_PER_MARGIN, MIN_POLL_MILLIS, MAX_POLL_MILLIS)
+                                : MIN_POLL_MILLIS),
                 failure -> {
                     LOGGER.debug("Cannot check the retention of {}", RemoteTopic.extractName(topic), failure);
                     deferNextPoll(MIN_POLL_MILLIS);
@@ -178,7 +180,8 @@ final class RetentionMonitor implements AutoCloseable {
                 .thenComposeAsync(
                         retained -> {
                             retained.forEach((index, range) -> startOffsets.put(index, range.start()));
-                            return CompletableFuture.allOf(measureAges(description.partitionCount(), retained), measureSizes(retained));
+                            return CompletableFuture.allOf(
+                                    measureAges(description.partitionCount(), retained), measureSizes(retained));
                         },
                         term);
     }

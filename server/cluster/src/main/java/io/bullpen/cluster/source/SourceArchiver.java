@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import io.bullpen.dataflow.archive.TailReader;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CheckpointTracker;
 import io.bullpen.catalog.DataflowEntry;
@@ -16,6 +15,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.ArchiveWriter;
 import io.bullpen.dataflow.archive.StreamCopier;
+import io.bullpen.dataflow.archive.TailReader;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
@@ -117,7 +117,8 @@ public final class SourceArchiver {
             archives.values().forEach(DataflowArchive::close);
             monitors.values().forEach(RetentionMonitor::close);
         });
-        term.schedulePeriodically(POLL_MILLIS, () -> List.copyOf(archives.values()).forEach(DataflowArchive::startPass));
+        term.schedulePeriodically(
+                POLL_MILLIS, () -> List.copyOf(archives.values()).forEach(DataflowArchive::startPass));
         term.schedulePeriodically(TAIL_POLL_MILLIS, () -> {
             Catalog catalog = assignment.catalog().get();
             List<SourceTopic> unused = new ArrayList<>(monitors.keySet());
@@ -125,7 +126,8 @@ public final class SourceArchiver {
                 DataflowArchive archive = archives.computeIfAbsent(dataflow.getArchiveId(), DataflowArchive::new);
                 for (StreamEntry stream : catalog.listStreams(dataflow)) {
                     getMonitor(stream).pollIfDue();
-                    archive.getInput(dataflow.getArchiveInput(stream.table().name())).pollTail(catalog, stream);
+                    archive.getInput(dataflow.getArchiveInput(stream.table().name()))
+                            .pollTail(catalog, stream);
                     unused.remove(new SourceTopic(stream));
                 }
             }
@@ -172,7 +174,8 @@ public final class SourceArchiver {
                     .filter(index -> monitor.isUnprotected(index) && !log.isRequestQuotaExceeded())
                     .boxed()
                     .toList();
-            List<ReadPosition> starts = partitions.isEmpty() ? List.of() : listStarts(listNeededOffsets(catalog), stream);
+            List<ReadPosition> starts =
+                    partitions.isEmpty() ? List.of() : listStarts(listNeededOffsets(catalog), stream);
             if (tail == null && !starts.isEmpty()) {
                 tail = new TailReader(log, stream);
                 archive.scope.addCloseAction(tail::close);
@@ -255,7 +258,8 @@ public final class SourceArchiver {
                     .toList();
         }
 
-        private CompletableFuture<Boolean> copyDueRecords(List<ReplayOffsets> needed, StreamEntry stream, List<ReadPosition> starts) {
+        private CompletableFuture<Boolean> copyDueRecords(
+                List<ReplayOffsets> needed, StreamEntry stream, List<ReadPosition> starts) {
             RetentionMonitor monitor = getMonitor(stream);
             // A dataflow that reads its archive advances without reading the records that expire next.
             skipsBackoff = isExpiringInStall(needed.getFirst().reader(), monitor, starts)

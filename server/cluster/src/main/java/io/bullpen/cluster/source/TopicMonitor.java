@@ -1,6 +1,5 @@
 package io.bullpen.cluster.source;
 
-import java.util.function.Predicate;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.PartitionAddition;
@@ -14,7 +13,7 @@ import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Records partitions that are added to a source topic, and its end offsets after an upgrade that changes its input rules. Readers

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import java.util.concurrent.TimeUnit;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -38,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -423,7 +423,8 @@ public final class Worker implements AutoCloseable {
         @Override
         public long getClusterNanos() {
             return Math.max(
-                    scope.getEpochNanos(), TimeUnit.MILLISECONDS.toNanos(leaderClockOffsetMillis + scope.getElapsedMillis()));
+                    scope.getEpochNanos(),
+                    TimeUnit.MILLISECONDS.toNanos(leaderClockOffsetMillis + scope.getElapsedMillis()));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import java.util.function.ToLongFunction;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CutTimes;
@@ -37,6 +36,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -148,15 +148,18 @@ public final class GapResumption {
                         new ClusterControl.Hold.Nothing(),
                         (latest, _) -> CompletableFuture.completedFuture(listChanges(latest, starts, gaps))))
                 .thenApply(recorded -> {
-                    long statelessCount = queries.stream().filter(GapResumption::isStateless).count();
+                    long statelessCount =
+                            queries.stream().filter(GapResumption::isStateless).count();
                     if (statelessCount < queries.size()) {
                         context.notices()
                                 .accept("%d queries continue at %s UTC with empty state"
-                                        .formatted(queries.size() - statelessCount, ValueText.formatTimestamp(endNanos)));
+                                        .formatted(
+                                                queries.size() - statelessCount, ValueText.formatTimestamp(endNanos)));
                     }
                     if (statelessCount > 0) {
                         context.notices()
-                                .accept("%d queries without state continue with all remaining records".formatted(statelessCount));
+                                .accept("%d queries without state continue with all remaining records"
+                                        .formatted(statelessCount));
                     }
                     return recorded;
                 });
@@ -260,7 +263,9 @@ public final class GapResumption {
                                 input.qualifyPoints(Objects.requireNonNull(pointsByTable.get(input.table()))).stream())
                         .toList();
                 long startNanos = queries.stream()
-                        .filter(query -> CatalogLookup.getDataflow(context.catalog(), query).getGroup().equals(group))
+                        .filter(query -> CatalogLookup.getDataflow(context.catalog(), query)
+                                .getGroup()
+                                .equals(group))
                         .mapToLong(findStartNanos)
                         .reduce(gaps.getFirst().endNanos(), Math::min);
                 Catalog changed = latest.apply(changes);
@@ -271,10 +276,7 @@ public final class GapResumption {
             });
             changes.addAll(version.predecessorChanges());
             changes.add(version.toEntry(
-                    latest.nextId() + index,
-                    successor,
-                    findStartNanos.applyAsLong(queries.get(index)),
-                    List.of()));
+                    latest.nextId() + index, successor, findStartNanos.applyAsLong(queries.get(index)), List.of()));
         }
         return changes;
     }

@@ -142,16 +142,7 @@ public final class TableChanges {
         return TopicSample.checkDefinition(context.log(), context.executor(), entry, context.notices())
                 .thenCompose(sampled ->
                         OutputTopics.createSideOutputs(context, table.name()).thenApply(_ -> sampled))
-                .thenCompose(sampled -> {
-                    if (!topic.logAppendTime() && table.maxFutureSkewNanos() != null) {
-                        context.notices()
-                                .accept(
-                                        ("topic \"%s\" has CreateTime timestamps, so a producer whose clock is fast by less than 'max-future-skew' can make"
-                                                        + " other records late; set message.timestamp.type=LogAppendTime on the topic")
-                                                .formatted(table.topic()));
-                    }
-                    return recordTable(table, sampled);
-                });
+                .thenCompose(sampled -> recordTable(table, sampled));
     }
 
     /** The history omits the options, because a URL among them can contain a password. */

@@ -34,9 +34,8 @@ public record CompactedPrefix(LogService log, Executor executor, Catalog catalog
         if (skewNanos == null || startNanos <= skewNanos || points.size() != stream.partitionCount()) {
             return CompletableFuture.completedFuture(points);
         }
-        return log.findOffsets(
-                        stream.table().topic(),
-                        Collections.nCopies(points.size(), TimeUnit.NANOSECONDS.toMillis(startNanos - skewNanos)))
+        return new TimestampIndex(log, executor, stream)
+                .findOffsets(Collections.nCopies(points.size(), TimeUnit.NANOSECONDS.toMillis(startNanos - skewNanos)))
                 .thenCompose(firstOffsets -> {
                     List<OffsetRange> prefixes = listRanges(
                             points,

@@ -60,10 +60,12 @@ public final class LatestStart {
     public boolean isOutdatedBy(Catalog latest) {
         StreamEntry known = catalog.getStream(table.name());
         StreamEntry changed = latest.getStream(table.name());
-        return tail.hasUsedOtherLead(known, changed) || earlier.hasUsedOtherLead(known, changed) || changed.boundsByPartition().values().stream()
-                .flatMap(bounds -> bounds.streamBoundsAddedSince(known.getArrivalBounds(bounds.partition())))
-                .filter(bound -> bound.timeNanos() < nowNanos)
-                .anyMatch(bound -> tail.hasAcceptedBeyond(bound) || earlier.hasAcceptedBeyond(bound));
+        return tail.hasUsedOtherLead(known, changed)
+                || earlier.hasUsedOtherLead(known, changed)
+                || changed.boundsByPartition().values().stream()
+                        .flatMap(bounds -> bounds.streamBoundsAddedSince(known.getArrivalBounds(bounds.partition())))
+                        .filter(bound -> bound.timeNanos() < nowNanos)
+                        .anyMatch(bound -> tail.hasAcceptedBeyond(bound) || earlier.hasAcceptedBeyond(bound));
     }
 
     TailScan getTail() {
@@ -123,9 +125,8 @@ public final class LatestStart {
         }
         List<SourcePoint> marked =
                 StartPoints.selectPoints(marks, offsets, startNanos).points();
-        return log.findOffsets(
-                        table.topic(),
-                        mapPartitions(index -> tail.getPartition(index).computeMinRelevantMillis(startNanos)))
+        return new TimestampIndex(log, executor, catalog.getStream(table.name()))
+                .findOffsets(mapPartitions(index -> tail.getPartition(index).computeMinRelevantMillis(startNanos)))
                 .thenComposeAsync(firstOffsets -> findPointsAt(firstOffsets, marked, startNanos), executor);
     }
 

@@ -61,7 +61,8 @@ final class PartitionTail {
             maxAcceptedNanos = Math.max(maxAcceptedNanos, classifier.getTimeNanos());
             skippedCapNanos = Math.min(skippedCapNanos, classifier.getTimeCapNanos());
         }
-        if ((kind == RecordClassifier.Kind.UNDECIDED || kind == RecordClassifier.Kind.EARLY) && firstUndecided == null) {
+        if ((kind == RecordClassifier.Kind.UNDECIDED || kind == RecordClassifier.Kind.EARLY)
+                && firstUndecided == null) {
             firstUndecided = new SourcePoint(partition, record.getOffset(), previousNanos);
         }
         if (kind == RecordClassifier.Kind.ROW) {

@@ -64,7 +64,9 @@ record RefillSearch(LogService log, Executor executor, StreamEntry stream, Sourc
             if (kind != RecordClassifier.Kind.ROW || findCoveringBound(offset).isPresent()) {
                 return;
             }
-            long timeNanos = stream.getClockLeads(readPoint.partition()).findLead(offset).subtractFrom(classifier.computeCappedNanos(kind));
+            long timeNanos = stream.getClockLeads(readPoint.partition())
+                    .findLead(offset)
+                    .subtractFrom(classifier.computeCappedNanos(kind));
             if (timeNanos > readPoint.watermarkNanos() + stream.table().latenessNanos()) {
                 newerOffsets.add(offset);
             } else {

@@ -208,7 +208,10 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
         List<OffsetRange> ranges = new ArrayList<>(Collections.nCopies(retained.size(), new OffsetRange(0, 0)));
         for (SourcePoint point : firstPoints) {
             long endOffset = Math.min(
-                    point.offset() + (stream.table().maxFutureSkewNanos() == null ? SCANNED_OFFSET_COUNT : MAX_ORDERED_OFFSET_COUNT),
+                    point.offset()
+                            + (stream.table().maxFutureSkewNanos() == null
+                                    ? SCANNED_OFFSET_COUNT
+                                    : MAX_ORDERED_OFFSET_COUNT),
                     retained.get(point.partition()).end());
             ranges.set(point.partition(), new OffsetRange(point.offset(), endOffset));
         }
@@ -227,7 +230,10 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                 }
                 if (times.size() == ORDERED_ROW_COUNT) {
                     appendTimes.putIfAbsent(
-                            partition, Math.min(nowNanos, addSaturated(times.getLast(), stream.table().latenessNanos())));
+                            partition,
+                            Math.min(
+                                    nowNanos,
+                                    addSaturated(times.getLast(), stream.table().latenessNanos())));
                 }
             }
             if (maxSkewNanos == null && kind == RecordClassifier.Kind.ROW) {

@@ -1,8 +1,8 @@
 package io.bullpen.lifecycle.source;
 
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.source.TopicScanner;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -49,7 +49,10 @@ final class TailScan {
     boolean hasUsedOtherLead(StreamEntry known, StreamEntry latest) {
         return IntStream.range(0, partitions.size()).anyMatch(index -> {
             long endOffset = getPartition(index).getDecidedOffset();
-            return !known.getClockLeads(index).truncateAt(endOffset).leads().equals(latest.getClockLeads(index).truncateAt(endOffset).leads());
+            return !known.getClockLeads(index)
+                    .truncateAt(endOffset)
+                    .leads()
+                    .equals(latest.getClockLeads(index).truncateAt(endOffset).leads());
         });
     }
 
@@ -105,11 +108,10 @@ final class TailScan {
         if (partitions.stream().allMatch(partition -> partition.hasScannedFrom(0))) {
             return CompletableFuture.allOf();
         }
-        return log.findOffsets(
-                        table.topic(),
-                        partitions.stream()
-                                .map(PartitionTail::computeMinRaisingMillis)
-                                .toList())
+        return new TimestampIndex(log, executor, catalog.getStream(table.name()))
+                .findOffsets(partitions.stream()
+                        .map(PartitionTail::computeMinRaisingMillis)
+                        .toList())
                 .thenComposeAsync(
                         firstOffsets -> {
                             for (int index = 0; index < offsets.size(); index++) {

@@ -13,8 +13,10 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.source.ArchivedPrefix;
+import io.bullpen.lifecycle.source.ExpiredRows;
 import io.bullpen.lifecycle.source.SourceLoss;
 import io.bullpen.lifecycle.source.StartPoints;
+import io.bullpen.lifecycle.source.TimestampIndex;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,12 +64,36 @@ final class RangeSeek {
         }
         List<ReplayMark> marks = listMarks(status);
         List<SourcePoint> points = selectLastPoints(knownPoints, marks);
-        for (SourcePoint point : points) {
-            if (point.offset() < retained.get(point.partition()).start()) {
-                throw createRetentionError(point.partition(), marks);
-            }
+        List<SourcePoint> firstRetained = points.stream()
+                .filter(point ->
+                        point.offset() < retained.get(point.partition()).start())
+                .map(point -> new SourcePoint(
+                        point.partition(), retained.get(point.partition()).start(), point.watermarkNanos()))
+                .toList();
+        if (firstRetained.isEmpty()) {
+            return points;
         }
-        return points;
+        if (!excludesExpiredRows(firstRetained)) {
+            throw createRetentionError(firstRetained.getFirst().partition(), marks);
+        }
+        return selectLastPoints(
+                Stream.concat(knownPoints.stream(), firstRetained.stream()).toList(), marks);
+    }
+
+    /** Returns true if the rows before {@code points} precede the start, by the proof that a new standing query needs. */
+    private boolean excludesExpiredRows(List<SourcePoint> points) throws InterruptedException {
+        var expired = new ExpiredRows(
+                input.topic().log(),
+                Thread::startVirtualThread,
+                stream,
+                input.topic().offsets(),
+                recentOffsets,
+                input.nowNanos());
+        return input.table().maxFutureSkewNanos() != null
+                && !input.table().hasArrays()
+                && Topic.awaitResponse(expired.findBounds(startNanos, points, List.of()))
+                                .provenNanos()
+                        <= startNanos;
     }
 
     /** Returns points that yield the rows of a new standing query with this start, which needs no removed record. */
@@ -160,11 +186,9 @@ final class RangeSeek {
             return List.of();
         }
         Topic topic = input.topic();
-        List<Long> offsets = Topic.awaitResponse(topic.log()
-                .findOffsets(
-                        topic.name(),
-                        Collections.nCopies(
-                                topic.offsets().size(), TimeUnit.NANOSECONDS.toMillis(startNanos - skewNanos))));
+        List<Long> offsets = Topic.awaitResponse(new TimestampIndex(topic.log(), Thread::startVirtualThread, stream)
+                .findOffsets(Collections.nCopies(
+                        topic.offsets().size(), TimeUnit.NANOSECONDS.toMillis(startNanos - skewNanos))));
         return IntStream.range(0, topic.offsets().size())
                 .mapToObj(partition -> new SourcePoint(
                         partition,

@@ -93,7 +93,8 @@ record StallDiagnosis(DataflowProgress progress) {
             return Optional.of("and waits for schema %d from the registry; the coordinator's log has the cause"
                     .formatted(partition.awaitedSchemaIds().getFirst()));
         }
-        if (partition.boundRequest() != null || (partition.leadRequest() != null && partition.leadRequest().increase())) {
+        if (partition.boundRequest() != null
+                || (partition.leadRequest() != null && partition.leadRequest().increase())) {
             return Optional.of(
                     "at offset %d, which is dated in the future; check the clocks of its producer and of the workers"
                             .formatted(partition.nextOffset()));

@@ -53,7 +53,12 @@ final class SourceSummary {
                     index,
                     partitions.get(index),
                     new PartitionClassifier(
-                            stream.table(), stream.schemaHistory(), index, stream.advances(), stream.arrivalBounds(), stream.listClockLeads()));
+                            stream.table(),
+                            stream.schemaHistory(),
+                            index,
+                            stream.advances(),
+                            stream.arrivalBounds(),
+                            stream.listClockLeads()));
         }
     }
 

@@ -54,7 +54,9 @@ public enum Feature {
                 catalog.streams().values().stream()
                         .flatMap(stream -> stream.arrivalBounds().stream())
                         .anyMatch(bound -> bound.offsets().start() > 0);
-            case CLOCK_LEAD -> catalog.streams().values().stream().anyMatch(stream -> !stream.listClockLeads().isEmpty());
+            case CLOCK_LEAD ->
+                catalog.streams().values().stream()
+                        .anyMatch(stream -> !stream.listClockLeads().isEmpty());
             case MERGE ->
                 catalog.dataflows().values().stream()
                         .flatMap(dataflow -> dataflow.merges().stream())

@@ -1,10 +1,10 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
@@ -64,6 +64,7 @@ public final class Scenario {
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
+
     private final Map<String, Set<ClockLead>> leadsByTable = new TreeMap<>();
 
     /** The watermark advances at the time when the records expired, which the catalog forgets too. */
@@ -395,7 +396,8 @@ public final class Scenario {
         leadsByTable.forEach((table, leads) -> {
             List<OffsetRange> retained = cluster.getLog().listOffsets(table);
             List<ClockLead> expired = leads.stream()
-                    .filter(lead -> lead.offsets().end() <= retained.get(lead.partition()).start())
+                    .filter(lead -> lead.offsets().end()
+                            <= retained.get(lead.partition()).start())
                     .toList();
             changes.add(new CatalogChange.SetClockLeads(table, expired, Map.of()));
         });

@@ -30,11 +30,13 @@ class AddedPartitionTest extends ClusterFixture {
         startCluster("off");
         runAllPartitions(0, 3000);
         addPartition();
+        runAllPartitions(0, 2000);
 
-        for (int round = 0; round < 50; round++) {
+        for (int round = 0; round < 30; round++) {
+            // The last 2 s have 20 records of each partition.
+            assertThat(countRecords("events") - countRecords("bullpen.results.totals"))
+                    .isLessThanOrEqualTo(60);
             runAllPartitions(0, 100);
-            assertThat(simulator.getEpochMillis() - getProgress("totals").progress().getCommittedNanos() / 1_000_000)
-                    .isLessThan(2000);
         }
     }
 
@@ -85,14 +87,9 @@ class AddedPartitionTest extends ClusterFixture {
         execute("CREATE QUERY totals AS " + TOTALS);
         runAllPartitions(0, 5000);
 
-        assertOutputEqualsReference();
-        assertOutputIsCurrentAfterFeed();
-        assertThat(countRecords("bullpen.late.events")).isZero();
-    }
-
-    private void assertOutputIsCurrentAfterFeed() {
-        runAllPartitions(0, 1000);
         assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isZero();
     }
 
     private void addPartition() {

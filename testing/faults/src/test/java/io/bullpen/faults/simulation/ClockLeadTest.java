@@ -224,7 +224,9 @@ class ClockLeadTest extends ClusterFixture {
         simulator.runFor(10_000);
         assertOutputEqualsReference();
         assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
-        assertThat(countRecords("bullpen.rejected.events")).as("rejected records").isZero();
+        assertThat(countRecords("bullpen.rejected.events"))
+                .as("rejected records")
+                .isZero();
         assertThat(readResults(query)).filteredOn(row -> row.contains("early")).hasSize(earlyCount);
     }
 }

@@ -13,7 +13,6 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.table.SchemaHistory;
 import java.time.Duration;
 import java.time.Instant;
@@ -519,25 +518,32 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K9", message = "replayable offsets")
     void keepsRetainedRecordsReplayableBeyondTheLimitOfBounds() {
         startClusterWithoutQuery("off");
         List<ArrivalBound> bounds = new ArrayList<>();
-        for (long offset = 0; offset <= ArrivalBounds.MAX_COUNT; offset++) {
-            appendFastEvent(61_500);
-            bounds.add(new ArrivalBound(
-                    0,
-                    new OffsetRange(offset, offset + 1),
-                    Duration.ofMillis(simulator.getEpochMillis()).toNanos()));
+        for (long offset = 0; offset < ArrivalBounds.MAX_COUNT; offset++) {
+            appendEvent(0, "old", 0);
+            bounds.add(new ArrivalBound(0, new OffsetRange(offset, offset + 1), Long.MAX_VALUE));
         }
-        StreamEntry stream = getCatalog()
-                .apply(List.of(new CatalogChange.AddArrivalBounds("events", bounds)))
-                .getStream("events");
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds("events", bounds))));
+        String select = "WITH ('start' = 'earliest') AS SELECT name FROM events WHERE name <> 'old'";
+        execute("CREATE QUERY names " + select);
+        runFeed(5000);
+
+        for (int round = 0; round < 3; round++) {
+            appendFastEvent(61_500);
+            runFeedWithCurrentOutput("names", 3000);
+        }
+        execute("CREATE QUERY history " + select);
+        runFeed(70_000);
 
         List<OffsetRange> retained = log.listOffsets("events");
-        assertThat(stream.listReplayableOffsets(retained))
-                .as("replayable offsets")
+        assertThat(getCatalog().getStream("events").listReplayableOffsets(retained))
                 .isEqualTo(retained);
+        assertOnlyRejected(0);
+        assertThat(readResults("history")).isEqualTo(readResults("names")).contains("{\"name\":\"fast\"}");
     }
 
     @Test

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KafkaTimestampTest extends ClusterFixture {
     private static final String COPIES = "CREATE QUERY copies WITH ('start' = 'earliest') AS SELECT name FROM events";
 
-    private final long backfillStartMillis = simulator.getEpochMillis() - Duration.ofDays(30).toMillis();
+    private final long backfillStartMillis =
+            simulator.getEpochMillis() - Duration.ofDays(30).toMillis();
     private final List<String> expectedRows = new ArrayList<>();
     private long backfillMillis = backfillStartMillis;
 
@@ -112,7 +113,8 @@ class KafkaTimestampTest extends ClusterFixture {
 
         runFeed(4000);
 
-        assertThat(log.describeTopic("bullpen.archive." + getProgress("totals").progress().dataflow().id()))
+        assertThat(log.describeTopic("bullpen.archive."
+                        + getProgress("totals").progress().dataflow().id()))
                 .isEmpty();
     }
 
@@ -139,7 +141,9 @@ class KafkaTimestampTest extends ClusterFixture {
 
         assertThat(TimeUnit.NANOSECONDS.toMillis(getCatalog().gaps().getFirst().endNanos()) - backfillStartMillis)
                 .isBetween(200_000L, 265_000L);
-        assertThat(readResults("counts")).hasSizeGreaterThan(countBeforeGap + 90).containsOnly("{\"total\":20}");
+        assertThat(readResults("counts"))
+                .hasSizeGreaterThan(countBeforeGap + 90)
+                .containsOnly("{\"total\":20}");
         advanceWatermark();
         assertThat(readResults("copies")).containsAll(expectedRows).doesNotHaveDuplicates();
         assertOutputEqualsReference();
@@ -184,6 +188,7 @@ class KafkaTimestampTest extends ClusterFixture {
 
     private void assertAllRecordsAreCopied() {
         advanceWatermark();
-        assertThat(readResults("copies")).isEqualTo(expectedRows.stream().sorted().toList());
+        assertThat(readResults("copies"))
+                .isEqualTo(expectedRows.stream().sorted().toList());
     }
 }

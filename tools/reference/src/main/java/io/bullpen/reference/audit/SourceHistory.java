@@ -69,7 +69,8 @@ final class SourceHistory {
                 stream.schemaHistory(),
                 start.partition(),
                 Stream.concat(stream.advances().stream(), Stream.of(start)).toList(),
-                stream.arrivalBounds(), stream.listClockLeads());
+                stream.arrivalBounds(),
+                stream.listClockLeads());
     }
 
     /** A scan beyond the end of a truncated partition would wait for new records. */

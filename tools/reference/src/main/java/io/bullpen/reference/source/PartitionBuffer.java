@@ -56,7 +56,8 @@ final class PartitionBuffer {
         table = source.table();
         history = source.schemaHistory();
         endOffset = source.ranges().get(partition).end();
-        classifier = new PartitionClassifier(table, history, partition, source.advances(), source.arrivalBounds(), source.clockLeads());
+        classifier = new PartitionClassifier(
+                table, history, partition, source.advances(), source.arrivalBounds(), source.clockLeads());
         sourceDecoder = new SourceDecoder(table, history);
         skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
     }
@@ -71,7 +72,8 @@ final class PartitionBuffer {
         if (page != null) {
             List<SourcePoint> advances = new ArrayList<>(source.advances());
             advances.add(new SourcePoint(partition, page.offset(), page.watermarkNanos()));
-            classifier = new PartitionClassifier(table, history, partition, advances, source.arrivalBounds(), source.clockLeads());
+            classifier = new PartitionClassifier(
+                    table, history, partition, advances, source.arrivalBounds(), source.clockLeads());
             cursor.seekPartition(partition, page.offset());
         }
     }

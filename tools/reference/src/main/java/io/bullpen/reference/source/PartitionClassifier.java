@@ -1,7 +1,7 @@
 package io.bullpen.reference.source;
 
-import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -50,7 +50,7 @@ public final class PartitionClassifier {
             int partition,
             List<SourcePoint> advances,
             List<ArrivalBound> bounds,
- List<ClockLead> leads) {
+            List<ClockLead> leads) {
         this.table = table;
         this.history = history;
         decoder = new SourceDecoder(table, history);
@@ -98,7 +98,9 @@ public final class PartitionClassifier {
         }
         newestRowNanos = Math.max(newestRowNanos, timeNanos);
         raiseWatermark(
-                Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(), offset, timestampMillis);
+                Math.max(timeNanos, Long.MIN_VALUE + table.latenessNanos()) - table.latenessNanos(),
+                offset,
+                timestampMillis);
         return true;
     }
 
@@ -149,7 +151,8 @@ public final class PartitionClassifier {
         Instant earliestArrival = TimeValues.toInstant(timeNanos).minusNanos(skewNanos);
         Map.Entry<Long, ArrivalBound> entry =
                 boundsByFirstOffset.isEmpty() ? null : boundsByFirstOffset.floorEntry(offset);
-        return (usesTimestamp(offset, timestampMillis) && earliestArrival.isAfter(Instant.ofEpochMilli(timestampMillis)))
+        return (usesTimestamp(offset, timestampMillis)
+                        && earliestArrival.isAfter(Instant.ofEpochMilli(timestampMillis)))
                 || (entry != null
                         && entry.getValue().offsets().contains(offset)
                         && earliestArrival.isAfter(
@@ -157,7 +160,8 @@ public final class PartitionClassifier {
     }
 
     private boolean usesTimestamp(long offset, long timestampMillis) {
-        return table.maxFutureSkewNanos() != null && (timestampMillis > 0 || history.requiresTimestamp(partition, offset));
+        return table.maxFutureSkewNanos() != null
+                && (timestampMillis > 0 || history.requiresTimestamp(partition, offset));
     }
 
     private void raiseWatermark(long proposedNanos, long offset, long timestampMillis) {

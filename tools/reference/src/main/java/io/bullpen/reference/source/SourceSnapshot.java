@@ -1,8 +1,8 @@
 package io.bullpen.reference.source;
 
-import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SourceGap;
@@ -59,7 +59,13 @@ public record SourceSnapshot(
                 advances.add(start);
             }
         }
-        return new SourceSnapshot(stream.table(), ranges, advances, stream.arrivalBounds(), stream.listClockLeads(), stream.schemaHistory());
+        return new SourceSnapshot(
+                stream.table(),
+                ranges,
+                advances,
+                stream.arrivalBounds(),
+                stream.listClockLeads(),
+                stream.schemaHistory());
     }
 
     /** Returns a description if the offsets that the catalog has for {@code stream} belong to an earlier topic of the same name. */
@@ -96,7 +102,7 @@ public record SourceSnapshot(
                         .toList(),
                 Stream.concat(stream.advances().stream(), starts.stream()).toList(),
                 stream.arrivalBounds(),
- stream.listClockLeads(),
+                stream.listClockLeads(),
                 stream.schemaHistory());
     }
 
