@@ -40,6 +40,9 @@ final class DefinitionParser {
         if (orReplace || cursor.peekToken().matches("query")) {
             return readCreateQuery(orReplace);
         }
+        if (cursor.tryConsume("index")) {
+            return readCreateIndex();
+        }
         if (readObjectKind() == ObjectKind.TABLE) {
             boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
             return new TableParser(cursor, readNewName()).readTable(ifNotExists);
@@ -50,6 +53,21 @@ final class DefinitionParser {
             throw cursor.createSyntaxError("PASSWORD");
         }
         return new Statement.CreateUser(user.name(), password, Objects.requireNonNullElse(user.administrator(), false));
+    }
+
+    private Statement readCreateIndex() {
+        boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
+        if (cursor.peekToken().matches("on")) {
+            throw cursor.createSyntaxError("the name of the index, by which SELECT reads it");
+        }
+        String name = readNewName().value();
+        cursor.expectTokens("on");
+        String query = data.readTableName();
+        List<String> columns = data.readColumnNames();
+        if (columns.isEmpty()) {
+            throw cursor.createSyntaxError("the key columns in parentheses");
+        }
+        return new Statement.CreateIndex(name, query, columns, ifNotExists);
     }
 
     private OnExisting readOnExisting(boolean orReplace) {
@@ -112,6 +130,7 @@ final class DefinitionParser {
         return switch (readObjectKind()) {
             case TABLE -> readAlterTable(data.readTableName());
             case USER -> readUserAttributes();
+            case INDEX -> throw cursor.createSyntaxError(cursor.peekToken(-1), "drop the index and create it again");
             case VIEW, FUNCTION -> throw cursor.createSyntaxError(cursor.peekToken(-1), "use CREATE OR REPLACE");
             case QUERY -> {
                 String name = readName();
@@ -211,7 +230,7 @@ final class DefinitionParser {
                 return kind;
             }
         }
-        throw cursor.createSyntaxError("TABLE, QUERY, VIEW, FUNCTION or USER");
+        throw cursor.createSyntaxError("TABLE, QUERY, VIEW, FUNCTION, INDEX or USER");
     }
 
     private String readName() {

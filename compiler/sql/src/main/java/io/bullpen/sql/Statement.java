@@ -28,6 +28,7 @@ public sealed interface Statement {
         QUERY,
         VIEW,
         FUNCTION,
+        INDEX,
         USER;
 
         public static ObjectKind of(Definition definition) {
@@ -94,6 +95,9 @@ public sealed interface Statement {
     record CreateFunction(
             String name, List<Column> parameters, @Nullable SqlType resultType, SqlText body, OnExisting onExisting)
             implements CreateDefinition {}
+
+    /** Creates an index on the results of {@code query}. */
+    record CreateIndex(String name, String query, List<String> columns, boolean ifNotExists) implements Statement {}
 
     /** Creates a standing query. */
     record CreateQuery(String name, QueryOptions options, SqlText query, OnExisting onExisting) implements Statement {}

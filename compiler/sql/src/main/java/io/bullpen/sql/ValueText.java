@@ -6,9 +6,10 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -23,15 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Converts between boxed values and the text forms that PostgreSQL clients use. */
 public final class ValueText {
     private static final long NANOS_PER_SECOND = 1_000_000_000L;
-    private static final int NANOSECOND_DIGITS = 9;
+
     /** Bounds the cost of parsing and rescaling a number such as {@code 1e999999999}. */
     private static final int MAX_NUMBER_DIGITS = 1_000;
 
-    private static final DateTimeFormatter TIMESTAMP_OUTPUT = new DateTimeFormatterBuilder()
-            .appendPattern("uuuu-MM-dd HH:mm:ss")
-            .appendFraction(ChronoField.NANO_OF_SECOND, 0, NANOSECOND_DIGITS, true)
-            .toFormatter(Locale.ROOT)
-            .withZone(ZoneOffset.UTC);
     private static final DateTimeFormatter TIMESTAMP_INPUT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .append(DateTimeFormatter.ISO_LOCAL_DATE)
@@ -65,8 +61,31 @@ public final class ValueText {
                 : '"' + element.toString().replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }
 
+    /** Returns {@code uuuu-MM-dd HH:mm:ss} and the significant fractional digits. A formatter would take half the time of an index lookup. */
     public static String formatTimestamp(long epochNanos) {
-        return TIMESTAMP_OUTPUT.format(Instant.EPOCH.plusNanos(epochNanos));
+        LocalDateTime time = LocalDateTime.ofEpochSecond(
+                Math.floorDiv(epochNanos, NANOS_PER_SECOND),
+                (int) Math.floorMod(epochNanos, NANOS_PER_SECOND),
+                ZoneOffset.UTC);
+        byte[] text = "0000-00-00 00:00:00.000000000".getBytes(StandardCharsets.ISO_8859_1);
+        putDigits(text, 4, time.getYear());
+        putDigits(text, 7, time.getMonthValue());
+        putDigits(text, 10, time.getDayOfMonth());
+        putDigits(text, 13, time.getHour());
+        putDigits(text, 16, time.getMinute());
+        putDigits(text, 19, time.getSecond());
+        putDigits(text, text.length, time.getNano());
+        int length = text.length;
+        while (text[length - 1] == '0') {
+            length--;
+        }
+        return new String(text, 0, time.getNano() == 0 ? length - 1 : length, StandardCharsets.ISO_8859_1);
+    }
+
+    private static void putDigits(byte[] text, int end, int value) {
+        for (int remaining = value, index = end - 1; remaining > 0; remaining /= 10, index--) {
+            text[index] = (byte) ('0' + remaining % 10);
+        }
     }
 
     public static String formatStart(long startNanos) {

@@ -5,6 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlType;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,5 +53,19 @@ class ValueTextTest {
     void refusesATimestampThatRoundsBelowTheRange() {
         assertThatThrownBy(() -> ValueText.parseValue("1677-09-21 00:12:44", SqlType.DATE))
                 .hasMessageContaining("does not fit");
+    }
+
+    @Test
+    void formatsTimestampsAsAFormatterDoes() {
+        DateTimeFormatter formatter = new DateTimeFormatterBuilder()
+                .appendPattern("uuuu-MM-dd HH:mm:ss")
+                .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+                .toFormatter(Locale.ROOT)
+                .withZone(ZoneOffset.UTC);
+        Random random = new Random(1);
+        LongStream rounded = random.longs(10_000).map(nanos -> nanos - nanos % Math.powExact(10L, random.nextInt(16)));
+        LongStream.concat(LongStream.of(Long.MIN_VALUE, -1, 0, Long.MAX_VALUE), rounded)
+                .forEach(nanos -> assertThat(ValueText.formatTimestamp(nanos))
+                        .isEqualTo(formatter.format(Instant.EPOCH.plusNanos(nanos))));
     }
 }

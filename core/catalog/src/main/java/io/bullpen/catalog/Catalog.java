@@ -43,7 +43,8 @@ public record Catalog(
         @Stored(value = "gaps", defaultJson = "[]") List<SourceGap> gaps,
         @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures,
         @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history,
-        @Stored(value = "failedWorkers", defaultJson = "[]") List<FailedWorker> failedWorkers) {
+        @Stored(value = "failedWorkers", defaultJson = "[]") List<FailedWorker> failedWorkers,
+        @Stored(value = "indexes", defaultJson = "{}") SortedMap<String, IndexEntry> indexes) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -58,7 +59,8 @@ public record Catalog(
             List.of(),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            new TreeMap<>());
 
     public Catalog {
         users = Collections.unmodifiableSortedMap(users);
@@ -68,6 +70,7 @@ public record Catalog(
         queries = Collections.unmodifiableSortedMap(queries);
         dataflows = Collections.unmodifiableSortedMap(dataflows);
         plans = Collections.unmodifiableSortedMap(plans);
+        indexes = Collections.unmodifiableSortedMap(indexes);
     }
 
     /** Returns the catalog after one transaction. */
@@ -95,7 +98,8 @@ public record Catalog(
                 gaps,
                 failures,
                 history,
-                failedWorkers);
+                failedWorkers,
+                indexes);
     }
 
     public Optional<UserEntry> findUser(String name) {

@@ -23,6 +23,7 @@ final class CatalogBuilder {
     private final SortedMap<Integer, QueryEntry> queries;
     private final SortedMap<Integer, DataflowEntry> dataflows;
     private final SortedMap<Integer, PlanEntry> plans;
+    private final SortedMap<String, IndexEntry> indexes;
     private final List<SourceGap> gaps;
     private final List<QueryFailure> failures;
     private int nextId;
@@ -41,6 +42,7 @@ final class CatalogBuilder {
         queries = new TreeMap<>(previous.queries());
         dataflows = new TreeMap<>(previous.dataflows());
         plans = new TreeMap<>(previous.plans());
+        indexes = new TreeMap<>(previous.indexes());
         gaps = new ArrayList<>(previous.gaps());
         failures = new ArrayList<>(previous.failures());
         history = previous.history();
@@ -66,6 +68,8 @@ final class CatalogBuilder {
                 }
                 nextId = Math.max(nextId, entry.id() + 1);
             }
+            case IndexEntry entry -> indexes.put(entry.name(), entry);
+            case CatalogChange.RemoveIndex(String name) -> indexes.remove(name);
             case SourceGap gap -> gaps.add(gap);
             case QueryFailure failure -> {
                 failures.replaceAll(earlier -> earlier.markReported().equals(failure)
@@ -166,6 +170,7 @@ final class CatalogBuilder {
                 List.copyOf(gaps),
                 List.copyOf(failures),
                 history,
-                failedWorkers);
+                failedWorkers,
+                indexes);
     }
 }

@@ -20,6 +20,8 @@ public sealed interface CatalogChange
                 SourceGap,
                 QueryFailure,
                 HistoryEntry,
+                IndexEntry,
+                CatalogChange.RemoveIndex,
                 CatalogChange.PutDefinition,
                 CatalogChange.RemoveDefinition,
                 CatalogChange.RemoveUser,
@@ -107,6 +109,10 @@ public sealed interface CatalogChange
     /** Removes a view or a function that nothing uses. */
     @Stored("RemoveDefinition")
     record RemoveDefinition(@Stored("name") String name) implements CatalogChange {}
+
+    /** Removes an index. */
+    @Stored("RemoveIndex")
+    record RemoveIndex(@Stored("name") String name) implements CatalogChange {}
 
     /** Removes a user who owns nothing. */
     @Stored("RemoveUser")

@@ -67,6 +67,15 @@ public record Namespace(String prefix) {
         return topic.startsWith(prefix + ".checkpoints.") || topic.startsWith(prefix + ".archive.");
     }
 
+    /** Returns the topic with the snapshots of {@code index}. */
+    public String getIndexTopic(String index) {
+        return prefix + ".indexes." + index;
+    }
+
+    public String getIndexWriterId() {
+        return prefix + ".indexes";
+    }
+
     public String getCatalogWriterId() {
         return prefix + ".catalog";
     }

@@ -27,7 +27,8 @@ public enum StoredFormat {
     CATALOG(4),
     POSITION(4),
     CHECKPOINT(4),
-    ARCHIVE(4);
+    ARCHIVE(4),
+    INDEX(4);
 
     private static final int FIRST_VERSION = 1;
     private static final int MAX_PAYLOAD_BYTES = 256 << 10;

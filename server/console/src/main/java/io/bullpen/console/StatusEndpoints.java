@@ -1,6 +1,7 @@
 package io.bullpen.console;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Column;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -72,6 +73,13 @@ record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
                         listFields(view.columns()),
                         null));
             }
+        }
+        for (IndexEntry index : catalog.indexes().values()) {
+            List<Column> columns = CatalogLookup.requireQuery(catalog, index.query())
+                    .query()
+                    .plan()
+                    .columns();
+            relations.add(new Relation(index.name(), "index", listFields(columns), null));
         }
         context.json(relations);
     }

@@ -7,6 +7,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.lifecycle.index.IndexChanges;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.query.GapResumption;
@@ -231,6 +232,23 @@ public final class CatalogEditor {
                 user,
                 notices,
                 context -> new DefinitionChanges(context, user).dropDefinition(statement));
+    }
+
+    public CompletableFuture<Catalog> createIndex(
+            Statement.CreateIndex statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                Set.copyOf(List.of(statement.name(), statement.query())),
+                user,
+                notices,
+                context -> new IndexChanges(context, user).createIndex(statement));
+    }
+
+    public CompletableFuture<Catalog> dropIndex(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
+        return enqueueStatement(
+                Set.of(statement.name()),
+                user,
+                notices,
+                context -> new IndexChanges(context, user).dropIndex(statement));
     }
 
     public CompletableFuture<Catalog> createUser(

@@ -2,6 +2,7 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import java.util.Collections;
 import java.util.List;
 
 /** Whether each value is text (0) or binary (1). No code means text, and a single code applies to every value. */
@@ -13,7 +14,7 @@ record FormatCodes(List<Integer> codes) {
     }
 
     void checkValueCount(int valueCount) {
-        if ((codes.size() > 1 && codes.size() != valueCount) || codes.stream().anyMatch(code -> code > 1)) {
+        if ((codes.size() > 1 && codes.size() != valueCount) || (!codes.isEmpty() && Collections.max(codes) > 1)) {
             throw new QueryException(
                     SqlState.PROTOCOL_VIOLATION, "invalid format codes %s for %d values".formatted(codes, valueCount));
         }

@@ -5,10 +5,9 @@ import io.bullpen.data.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A message from the client, with a read position. Reading beyond its end is a protocol violation. */
@@ -51,10 +50,19 @@ final class FrontendMessage {
     }
 
     static String decodeUtf8(byte[] bytes) {
+        return decodeUtf8(bytes, 0, bytes.length);
+    }
+
+    private static String decodeUtf8(byte[] bytes, int offset, int length) {
+        // The strict decoder needs three more copies, so it runs only if a byte may have been replaced.
+        String text = new String(bytes, offset, length, StandardCharsets.UTF_8);
+        if (text.indexOf('\uFFFD') < 0) {
+            return text;
+        }
         try {
             return StandardCharsets.UTF_8
                     .newDecoder()
-                    .decode(ByteBuffer.wrap(bytes))
+                    .decode(ByteBuffer.wrap(bytes, offset, length))
                     .toString();
         } catch (CharacterCodingException _) {
             throw new QueryException(
@@ -72,6 +80,11 @@ final class FrontendMessage {
 
     boolean hasRemaining() {
         return buffer.hasRemaining();
+    }
+
+    /** Moves the read position back to the start. */
+    void rewind() {
+        buffer.rewind();
     }
 
     char readByte() {
@@ -96,9 +109,7 @@ final class FrontendMessage {
         while (readByte() != 0) {
             length++;
         }
-        // The strict decoder needs three more copies, so it runs only if a byte may have been replaced.
-        String text = new String(body, start, length, StandardCharsets.UTF_8);
-        return text.indexOf('\uFFFD') < 0 ? text : decodeUtf8(Arrays.copyOfRange(body, start, start + length));
+        return decodeUtf8(body, start, length);
     }
 
     /** Reads a length-prefixed value; length -1 is SQL NULL. */
@@ -115,7 +126,11 @@ final class FrontendMessage {
 
     /** Reads a 16-bit count, then that many elements. {@code elementReader} receives the index of each. */
     <T> List<T> readList(IntFunction<T> elementReader) {
-        return IntStream.range(0, readUnsignedShort()).mapToObj(elementReader).toList();
+        List<T> elements = new ArrayList<>();
+        for (int index = 0, count = readUnsignedShort(); index < count; index++) {
+            elements.add(elementReader.apply(index));
+        }
+        return elements;
     }
 
     private ByteBuffer requireBytes(int byteCount) {

@@ -11,6 +11,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +26,27 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
     private static final int MAX_QUEUED_BYTES = 32 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
+    private static final int MAX_RETAINED_OUTPUT_BYTES = 8 << 10;
 
     private final Channel socket;
     private final Cancellation cancellation = new Cancellation();
     private final StatementMemory memory = new StatementMemory();
     private ByteBuf output = Unpooled.buffer();
 
+    /** A write from the event loop would overtake those that the connection's thread has submitted to it. */
+    private final AtomicInteger incompleteWriteCount = new AtomicInteger();
+
+    private final ChannelFutureListener writeListener = write -> {
+        incompleteWriteCount.decrementAndGet();
+        if (!write.isSuccess()) {
+            var _ = write.channel().close();
+        }
+    };
+
     // Guarded by this.
     private final Queue<FrontendMessage> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private @Nullable Predicate<FrontendMessage> immediateHandler;
     private @Nullable RuntimeException inputFailure;
 
     MessageChannel(Channel socket) {
@@ -49,6 +63,19 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     Cancellation getCancellation() {
         return cancellation;
+    }
+
+    /**
+     * Is {@link #readMessage()}, but while it waits, the event loop offers each message to {@code immediateHandler}, and skips those that
+     * it accepts. That saves two thread switches per request. The handler must not block, and may use the state of the waiting thread.
+     */
+    synchronized FrontendMessage readMessage(Predicate<FrontendMessage> immediateHandler) throws InterruptedException {
+        this.immediateHandler = immediateHandler;
+        try {
+            return readMessage();
+        } finally {
+            this.immediateHandler = null;
+        }
     }
 
     synchronized FrontendMessage readMessage() throws InterruptedException {
@@ -85,7 +112,10 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
     }
 
     void flush() {
-        sendOutput(ChannelFutureListener.CLOSE_ON_FAILURE);
+        if (output.isReadable()) {
+            incompleteWriteCount.incrementAndGet();
+            sendOutput(writeListener);
+        }
     }
 
     void flushAndClose() {
@@ -110,6 +140,13 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     @Override
     protected synchronized void channelRead0(ChannelHandlerContext context, FrontendMessage message) {
+        if (immediateHandler != null
+                && queue.isEmpty()
+                && inputFailure == null
+                && incompleteWriteCount.get() == 0
+                && immediateHandler.test(message)) {
+            return;
+        }
         queue.add(message);
         addQueuedBytes(estimateBytes(message));
         notifyAll();
@@ -137,9 +174,11 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
 
     private void sendOutput(ChannelFutureListener listener) {
         if (socket.isActive()) {
-            var _ = socket.writeAndFlush(output).addListener(listener);
+            // The copy is the one that Netty would make of a heap buffer.
+            ByteBuf bytes = socket.alloc().ioBuffer(output.readableBytes()).writeBytes(output);
+            var _ = socket.writeAndFlush(bytes).addListener(listener);
         }
-        output = Unpooled.buffer();
+        output = output.capacity() > MAX_RETAINED_OUTPUT_BYTES ? Unpooled.buffer() : output.clear();
     }
 
     private synchronized void failInput(RuntimeException failure) {

@@ -72,6 +72,23 @@ final class Portal implements AutoCloseable {
         }
     }
 
+    /** Is {@link #execute} if that would not block or suspend. Otherwise it returns false, and has no effect. */
+    boolean tryExecute(MessageChannel channel, int rowLimit) {
+        List<List<@Nullable Object>> rows =
+                action == null || result != null || failed || needsDescription ? null : action.tryReadRows();
+        if (rows == null || (rowLimit > NO_ROW_LIMIT && rowLimit <= rows.size())) {
+            return false;
+        }
+        rows.forEach(row -> channel.write(BackendMessage.ofDataRow(format, row)));
+        channel.write(complete(new Result.Completion("SELECT " + rows.size())));
+        return true;
+    }
+
+    /** Returns true if {@link #close} has nothing to release. */
+    boolean isIdle() {
+        return result == null || result instanceof Result.Completion;
+    }
+
     @Override
     public void close() {
         if (result instanceof Result.Rows rows) {

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
+import io.bullpen.session.PreparedLookup;
 import io.bullpen.session.SqlSession;
 import io.bullpen.session.StatementMemory;
 import io.bullpen.session.value.WireType;
@@ -34,6 +35,7 @@ final class PreparedCommand {
     private final boolean mayReturnRows;
     private final boolean isFetch;
     private final long tokenBytes;
+    private final @Nullable PreparedLookup lookup;
     private final List<BoundParameter> parameters = new ArrayList<>();
 
     /** The columns that the client may have received. It decodes the rows of every later execution by them. */
@@ -47,14 +49,25 @@ final class PreparedCommand {
 
     private boolean hasFailedDescription;
 
-    PreparedCommand(SqlSession session, String sql, List<WireType> declaredTypes, long tokenBytes) {
+    /** The columns of {@code lookup} that were last compared with {@code signature}. */
+    private List<Column> checkedLookupColumns = List.of();
+
+    /** {@code lookup} is what {@code session} has prepared for {@code sql}. */
+    PreparedCommand(
+            SqlSession session,
+            String sql,
+            @Nullable PreparedLookup lookup,
+            List<WireType> declaredTypes,
+            long tokenBytes) {
         this.tokenBytes = tokenBytes;
         this.session = session;
         Token keyword = new Lexer(sql, 0).readToken();
         this.mayReturnRows = ROWLESS_KEYWORDS.stream().noneMatch(keyword::matches);
         this.isFetch = keyword.matches("fetch");
-        List<InferredParameter> inferred =
-                SqlScript.countParameters(sql) == 0 ? List.of() : session.inferParameters(sql);
+        this.lookup = lookup;
+        List<InferredParameter> inferred = lookup != null
+                ? lookup.inferParameters()
+                : SqlScript.countParameters(sql) == 0 ? List.of() : session.inferParameters(sql);
         for (int index = 0; index < Math.max(declaredTypes.size(), inferred.size()); index++) {
             parameters.add(BoundParameter.of(
                     index < declaredTypes.size() ? declaredTypes.get(index) : WireType.UNKNOWN,
@@ -152,6 +165,27 @@ final class PreparedCommand {
         } catch (QueryException e) {
             throw errorMapper.apply(e);
         }
+    }
+
+    /** Is {@link #bindPortal} for a point lookup, and does not block. Returns null if the statement must be planned. */
+    @SuppressWarnings("ReferenceEquality") // A lookup keeps its list while the columns are the same.
+    @Nullable
+    Portal tryBindLookup(FrontendMessage message) {
+        Execution execution = lookup == null ? null : lookup.bindLiterals(readLiterals(message));
+        if (execution == null) {
+            return null;
+        }
+        if (execution.columns() != checkedLookupColumns) {
+            checkSignature(execution.columns());
+            checkedLookupColumns = execution.columns();
+            reportedColumns = execution.columns();
+        }
+        FormatCodes resultFormats = FormatCodes.read(message);
+        resultFormats.checkValueCount(execution.columns().size());
+        return new Portal(
+                execution.action(),
+                new RowFormat(execution.columns(), resultFormats, session.hasLocalTimeZone()),
+                UnaryOperator.identity());
     }
 
     /** Drivers cache the description, so every execution must have the wire types of the first. */

@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
+import io.bullpen.session.PreparedLookup;
 import io.bullpen.session.Result;
 import io.bullpen.session.SqlSession;
 import io.bullpen.session.StatementMemory;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class QueryProtocol implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
     private static final int MAX_NAMED_OBJECTS = 10_000;
+
+    /** A message of this size has no reservation. */
+    private static final int MAX_IMMEDIATE_BYTES = 4 << 10;
+
     private static final String STATEMENT = "prepared statement";
     private static final String PORTAL = "portal";
 
@@ -35,7 +41,7 @@ final class QueryProtocol implements AutoCloseable {
     private final StatementMemory memory;
     private final Map<String, PreparedCommand> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>();
-    private final Map<String, String> reportedSettings = new HashMap<>();
+    private Map<String, String> reportedSettings = Map.of();
     private boolean skippingUntilSync;
 
     QueryProtocol(MessageChannel channel, SqlSession session) {
@@ -47,9 +53,9 @@ final class QueryProtocol implements AutoCloseable {
     /** Returns when the client sends Terminate, and throws the errors that end a connection. */
     void serveMessages() throws InterruptedException {
         reportReady();
-        for (FrontendMessage message = channel.readMessage();
+        for (FrontendMessage message = channel.readMessage(this::tryHandleImmediately);
                 message.getType() != 'X';
-                message = channel.readMessage()) {
+                message = channel.readMessage(this::tryHandleImmediately)) {
             boolean endsRequest = message.getType() == 'S' || (message.getType() == 'Q' && !skippingUntilSync);
             if (!skippingUntilSync) {
                 handleMessage(message);
@@ -89,11 +95,96 @@ final class QueryProtocol implements AutoCloseable {
         }
     }
 
+    /** Answers a message of a point lookup on the event loop. Any other, and any that fails, is left to the connection's thread. */
+    private boolean tryHandleImmediately(FrontendMessage message) {
+        if (skippingUntilSync || message.getBody().length > MAX_IMMEDIATE_BYTES) {
+            return false;
+        }
+        try {
+            message.checkAccepted();
+            if (tryDispatchLookup(message)) {
+                if (message.getType() == 'P') {
+                    memory.releaseBytes(TOKENS_KEY);
+                }
+                return true;
+            }
+        } catch (RuntimeException _) {
+            // The thread repeats the message, and reports the error.
+        }
+        message.rewind();
+        return false;
+    }
+
+    private boolean tryDispatchLookup(FrontendMessage message) {
+        Portal portal = portals.get("");
+        // Closing a portal with a cursor may block.
+        if (portals.size() > (portal == null ? 0 : 1) || (portal != null && !portal.isIdle())) {
+            return false;
+        }
+        return switch (message.getType()) {
+            case 'Q' -> tryExecuteSimpleLookup(message.readString());
+            case 'P' -> prepareStatement(message, /* requiresLookup= */ true);
+            case 'B' -> tryBindLookup(message);
+            case 'D' -> {
+                boolean namesPortal =
+                        message.readByte() == 'P' && message.readString().isEmpty();
+                if (namesPortal) {
+                    message.rewind();
+                    describeObject(message);
+                }
+                yield namesPortal;
+            }
+            case 'E' ->
+                portal != null && message.readString().isEmpty() && portal.tryExecute(channel, message.readInt());
+            case 'S' -> {
+                reportReady();
+                yield true;
+            }
+            default -> false;
+        };
+    }
+
+    private boolean tryExecuteSimpleLookup(String sql) {
+        PreparedLookup lookup = session.prepareLookup(sql);
+        Execution execution = lookup == null ? null : lookup.bindLiterals(List.of());
+        List<List<@Nullable Object>> rows =
+                execution == null ? null : execution.action().tryReadRows();
+        if (execution == null || rows == null) {
+            return false;
+        }
+        RowFormat format = new RowFormat(execution.columns(), FormatCodes.TEXT, session.hasLocalTimeZone());
+        channel.write(BackendMessage.ofRowDescription(format));
+        rows.forEach(row -> channel.write(BackendMessage.ofDataRow(format, row)));
+        channel.write(BackendMessage.ofCommandComplete("SELECT " + rows.size()));
+        reportReady();
+        return true;
+    }
+
+    /** The unnamed portal of a lookup retains only its keys, so it needs no reservation. */
+    private boolean tryBindLookup(FrontendMessage message) {
+        PreparedCommand statement = message.getBody().length <= MAX_IMMEDIATE_BYTES
+                        && message.readString().isEmpty()
+                ? statements.get(message.readString())
+                : null;
+        Portal portal = statement == null ? null : statement.tryBindLookup(message);
+        if (portal != null) {
+            closePortal("");
+            portals.put("", portal);
+            channel.write(BackendMessage.BIND_COMPLETE);
+        }
+        return portal != null;
+    }
+
     private void dispatchMessage(FrontendMessage message) {
         switch (message.getType()) {
             case 'Q' -> executeSimpleQuery(message.readString());
-            case 'P' -> prepareStatement(message);
-            case 'B' -> bindPortal(message);
+            case 'P' -> prepareStatement(message, /* requiresLookup= */ false);
+            case 'B' -> {
+                if (!tryBindLookup(message)) {
+                    message.rewind();
+                    bindPortal(message);
+                }
+            }
             case 'D' -> describeObject(message);
             case 'E' ->
                 findObject(portals, PORTAL, message.readString())
@@ -127,18 +218,24 @@ final class QueryProtocol implements AutoCloseable {
         }
     }
 
-    private void prepareStatement(FrontendMessage message) {
+    /** Returns false, without an effect, if {@code requiresLookup} and the statement is none. */
+    private boolean prepareStatement(FrontendMessage message, boolean requiresLookup) {
         String name = message.readString();
         String sql = message.readString();
+        PreparedLookup lookup = session.prepareLookup(sql);
+        if (requiresLookup && lookup == null) {
+            return false;
+        }
         List<WireType> types = message.readList(_ -> WireType.ofParameter(message.readInt()));
         checkCapacity(statements, STATEMENT, name);
         long tokenBytes = StatementMemory.estimateTokenBytes(sql);
         memory.reserveIfLarge(TOKENS_KEY, tokenBytes);
-        PreparedCommand statement = new PreparedCommand(session, sql, types, tokenBytes);
+        PreparedCommand statement = new PreparedCommand(session, sql, lookup, types, tokenBytes);
         memory.reserveBytes(
                 List.of(STATEMENT, name), statement.estimateRetainedBytes() + (long) Character.BYTES * name.length());
         statements.put(name, statement);
         channel.write(BackendMessage.PARSE_COMPLETE);
+        return true;
     }
 
     private void bindPortal(FrontendMessage message) {
@@ -216,11 +313,15 @@ final class QueryProtocol implements AutoCloseable {
         if (!session.isInTransactionBlock()) {
             closePortals();
         }
-        session.getReportedSettings().forEach((name, value) -> {
-            if (!value.equals(reportedSettings.put(name, value))) {
-                channel.write(BackendMessage.ofParameterStatus(name, value));
-            }
-        });
+        Map<String, String> settings = session.getReportedSettings();
+        if (!settings.equals(reportedSettings)) {
+            settings.forEach((name, value) -> {
+                if (!value.equals(reportedSettings.get(name))) {
+                    channel.write(BackendMessage.ofParameterStatus(name, value));
+                }
+            });
+            reportedSettings = settings;
+        }
         channel.write(
                 BackendMessage.ofReadyForQuery(session.isInTransactionBlock(), session.hasFailedTransactionBlock()));
         channel.flush();
@@ -235,7 +336,9 @@ final class QueryProtocol implements AutoCloseable {
     }
 
     private void closePortals() {
-        List.copyOf(portals.keySet()).forEach(this::closePortal);
+        for (String name : portals.keySet().toArray(String[]::new)) {
+            closePortal(name);
+        }
     }
 
     private static void checkCapacity(Map<String, ?> objects, String kind, String name) {

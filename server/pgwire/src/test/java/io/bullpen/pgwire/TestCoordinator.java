@@ -18,6 +18,7 @@ import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.Command;
 import io.bullpen.session.Execution;
+import io.bullpen.session.PreparedLookup;
 import io.bullpen.session.Result;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.session.SqlService;
@@ -150,6 +151,11 @@ final class TestCoordinator implements ClusterControl, SqlService, AutoCloseable
             @Override
             public List<InferredParameter> inferParameters(String sql) {
                 return session.inferParameters(sql);
+            }
+
+            @Override
+            public PreparedLookup prepareLookup(String sql) {
+                return session.prepareLookup(sql);
             }
 
             @Override

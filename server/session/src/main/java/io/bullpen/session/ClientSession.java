@@ -4,8 +4,10 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.index.IndexLookup;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
+import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the statements of one client. */
 final class ClientSession implements SqlSession {
@@ -83,6 +86,12 @@ final class ClientSession implements SqlSession {
     }
 
     @Override
+    public @Nullable PreparedLookup prepareLookup(String sql) {
+        IndexLookup lookup = IndexLookup.tryCreate(reads.getIndexes(), sql);
+        return lookup == null ? null : new SessionLookup(lookup, new Statement.Select(SqlText.of(sql)));
+    }
+
+    @Override
     public void failTransactionBlock(SqlState state) {
         // Cancellation is the ordinary end of a subscription.
         if (state != SqlState.QUERY_CANCELED || !lastStatementReadOnly) {
@@ -120,7 +129,7 @@ final class ClientSession implements SqlSession {
         cursors.closeCursor(null);
     }
 
-    private Execution prepareExecution(Statement statement, CreationBatcher batcher) {
+    private void checkSession(Statement statement) {
         if (!control.isLeader()) {
             throw new QueryException(
                     SqlState.CANNOT_CONNECT_NOW,
@@ -128,6 +137,10 @@ final class ClientSession implements SqlSession {
         }
         checkAuthorization();
         transaction.checkStatement(statement);
+    }
+
+    private Execution prepareExecution(Statement statement, CreationBatcher batcher) {
+        checkSession(statement);
         Execution execution = dispatchStatement(statement, batcher);
         return new Execution(execution.columns(), () -> executeIfPermitted(statement, execution.action()));
     }
@@ -187,6 +200,7 @@ final class ClientSession implements SqlSession {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
             case Statement.CreateDefinition create -> Execution.withoutRows(() -> writes.createDefinition(create));
+            case Statement.CreateIndex create -> Execution.withoutRows(() -> writes.createIndex(create));
             case Statement.Drop drop -> Execution.withoutRows(() -> writes.dropObject(drop));
             case Statement.Apply files -> apply.prepareApply(files);
             case Statement.AddColumn add -> Execution.withoutRows(() -> writes.addColumn(add));
@@ -234,5 +248,42 @@ final class ClientSession implements SqlSession {
             effect.run();
             return new Result.Completion(tag);
         });
+    }
+
+    /** Applies the checks of this session to a lookup. */
+    private final class SessionLookup implements PreparedLookup {
+        private final IndexLookup lookup;
+        private final Statement statement;
+
+        SessionLookup(IndexLookup lookup, Statement statement) {
+            this.lookup = lookup;
+            this.statement = statement;
+        }
+
+        @Override
+        public List<InferredParameter> inferParameters() {
+            return lookup.inferParameters();
+        }
+
+        @Override
+        public @Nullable Execution bindLiterals(List<String> literals) {
+            checkSession(statement);
+            IndexLookup.Bound bound = lookup.bindLiterals(literals);
+            return bound == null
+                    ? null
+                    : new Execution(bound.getColumns(), new Execution.Action() {
+                        @Override
+                        public Result execute() throws InterruptedException {
+                            return executeIfPermitted(statement, () -> new Result.Rows(bound.openRows()));
+                        }
+
+                        @Override
+                        public @Nullable List<List<@Nullable Object>> tryReadRows() {
+                            checkSession(statement);
+                            lastStatementReadOnly = true;
+                            return bound.tryReadRows();
+                        }
+                    });
+        }
     }
 }

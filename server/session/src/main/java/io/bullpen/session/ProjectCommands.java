@@ -115,6 +115,7 @@ record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices
             case Change.Operation.Execute(Statement.AddColumn add) -> target.addColumn(add);
             case Change.Operation.Execute(Statement.SetTableOptions set) -> target.setTableOptions(set);
             case Change.Operation.Execute(Statement.CreateDefinition create) -> target.createDefinition(create);
+            case Change.Operation.Execute(Statement.CreateIndex create) -> target.createIndex(create);
             case Change.Operation.Execute(Statement drop) -> target.dropObject((Statement.Drop) drop);
             case Change.Operation.EditRows(RowEdit edit) -> target.editRows(first.name(), _ -> edit);
             case Change.Operation.None _ -> {}

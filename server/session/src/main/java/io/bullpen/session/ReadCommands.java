@@ -5,6 +5,8 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.session.index.IndexLookup;
+import io.bullpen.session.index.Indexes;
 import io.bullpen.session.status.ActivityViews;
 import io.bullpen.session.status.ObjectDescription;
 import io.bullpen.session.status.StatusViews;
@@ -23,6 +25,7 @@ final class ReadCommands {
     private final Namespace namespace;
     private final SessionSettings settings;
     private final SelectCommands selects;
+    private final Indexes indexes;
     private final SubscribeCommands subscriptions;
 
     ReadCommands(
@@ -30,7 +33,9 @@ final class ReadCommands {
             Namespace namespace,
             SessionSettings settings,
             SelectCommands selects,
-            SubscribeCommands subscriptions) {
+            SubscribeCommands subscriptions,
+            Indexes indexes) {
+        this.indexes = indexes;
         this.subscriptions = subscriptions;
         this.control = control;
         this.namespace = namespace;
@@ -40,6 +45,11 @@ final class ReadCommands {
 
     Execution prepareSelect(Statement.Select statement) {
         SqlText sql = statement.query();
+        IndexLookup lookup = IndexLookup.tryCreate(indexes, sql.text());
+        IndexLookup.Bound bound = lookup == null ? null : lookup.bindLiterals(List.of());
+        if (bound != null) {
+            return new Execution(bound.getColumns(), () -> new Result.Rows(bound.openRows()));
+        }
         if (!SystemCatalog.isSystemQuery(sql, control.getCatalog())) {
             return selects.prepareSelect(sql);
         }
@@ -53,6 +63,10 @@ final class ReadCommands {
         return subscriptions;
     }
 
+    Indexes getIndexes() {
+        return indexes;
+    }
+
     SelectCommands getSelects() {
         return selects;
     }
@@ -61,12 +75,15 @@ final class ReadCommands {
         if (statement.subject().equals("steps") || statement.subject().equals("threads")) {
             return prepareActivity(statement.subject().equals("steps"));
         }
+        if (statement.subject().equals("indexes")) {
+            return returnRows(indexes.listIndexes());
+        }
         return returnRows(new StatusViews(control.getCatalog(), control.getStatus())
                 .findView(statement.subject())
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, HISTORY, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, INDEXES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, HISTORY, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
@@ -12,8 +13,11 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
+import io.bullpen.session.index.IndexInputs;
+import io.bullpen.session.index.Indexes;
 import io.bullpen.session.inspect.ResultCondition;
 import io.bullpen.session.inspect.ResultDifferences;
 import io.bullpen.session.inspect.ResultLineage;
@@ -63,6 +67,7 @@ final class SelectCommands {
     private final Namespace namespace;
     private final InstantSource clock;
     private final ReadBudget budget;
+    private final Indexes indexes;
     private final Consumer<String> notices;
 
     SelectCommands(
@@ -71,7 +76,9 @@ final class SelectCommands {
             Namespace namespace,
             InstantSource clock,
             ReadBudget budget,
+            Indexes indexes,
             Consumer<String> notices) {
+        this.indexes = indexes;
         this.control = control;
         this.log = log;
         this.namespace = namespace;
@@ -87,6 +94,7 @@ final class SelectCommands {
         // A user's table, view or query hides the list of the same name.
         StatusViews.RELATIONS.stream()
                 .filter(list -> !definitions.containsKey(list.name())
+                        && !catalog.indexes().containsKey(list.name())
                         && CatalogLookup.findTable(catalog, list.name()).isEmpty())
                 .forEach(relations::add);
         BoundedQuery query = QueryTranslator.translateSelect(sql, relations, definitions, clock.instant());
@@ -148,10 +156,11 @@ final class SelectCommands {
                 && AggregateOrderCheck.dependsOnOrder(query.plan())) {
             AggregateOrderCheck.requireOrderedGroups(query.plan(), CommittedRows.listDefinitions(log, catalog, entry));
         }
-        LocalSelect select = new LocalSelect(query, catalog);
+        IndexInputs indexInputs = new IndexInputs(indexes, catalog, query.plan());
+        IndexEntry index = catalog.indexes().get(source.name());
         long joinedBytes = estimateJoinedBytes(catalog, query);
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
-        if (select.needsOperators()) {
+        if (LocalSelect.needsOperators(query)) {
             mebibytes = QueryPreview.MAX_MEBIBYTES + (int) (joinedBytes >> 20);
         } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
             mebibytes = 0;
@@ -163,19 +172,21 @@ final class SelectCommands {
             reservation.accept(joinedBytes);
             // A cursor or portal retains the last batch.
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
-            return select.transformRows(openStoredRows(catalog, source.name(), reservation), reservation)
-                    .mapBatches(batch -> {
-                        batchMemory.setBytes(batch.stream()
-                                .mapToLong(MemoryCharge::estimateBytes)
-                                .sum());
-                        return batch;
-                    });
+            LocalSelect select = new LocalSelect(query, indexInputs.copyJoinedIndexes(reservation));
+            ResultCursor<List<@Nullable Object>> input =
+                    index == null ? openStoredRows(catalog, source.name(), reservation) : indexInputs.openScan(index);
+            return select.transformRows(input, reservation).mapBatches(batch -> {
+                batchMemory.setBytes(
+                        batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
+                return batch;
+            });
         });
     }
 
     /** Each reader parses its own copy of the reference tables that it joins. */
     private static long estimateJoinedBytes(Catalog catalog, BoundedQuery query) {
         return query.plan().listReferenceTables().stream()
+                .filter(table -> !catalog.indexes().containsKey(table.name()))
                 .mapToLong(table -> catalog.getReference(table).estimateVersionBytes())
                 .sum();
     }
@@ -214,6 +225,14 @@ final class SelectCommands {
 
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
             throws InterruptedException {
+        for (ReferenceTable table : query.plan().listReferenceTables()) {
+            if (catalog.indexes().containsKey(table.name())) {
+                throw new QueryException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "index \"%s\" has only the current rows, so a stream cannot join it; use ASOF JOIN with its query"
+                                .formatted(table.name()));
+            }
+        }
         if (TimeAnalysis.hasTimeBound(query.plan())) {
             return orderStreamRows(
                     catalog,

@@ -44,6 +44,7 @@ final class SessionSettings {
     private final Map<Setting, String> sessionValues = new EnumMap<>(Setting.class);
     private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
     private Map<Setting, String> sessionValuesAtBegin = Map.of();
+    private Map<String, String> reportedSettings = Map.of();
     private boolean inTransactionBlock;
     private boolean hasProposedLocalZone;
 
@@ -52,7 +53,12 @@ final class SessionSettings {
     }
 
     Map<String, String> getReportedSettings() {
-        return REPORTED_SETTINGS.stream().collect(Collectors.toMap(Setting::getSqlName, this::getValue));
+        // Of these settings, only the application's name has more than one value.
+        if (!getValue(Setting.APPLICATION_NAME).equals(reportedSettings.get(Setting.APPLICATION_NAME.getSqlName()))) {
+            reportedSettings = REPORTED_SETTINGS.stream()
+                    .collect(Collectors.toUnmodifiableMap(Setting::getSqlName, this::getValue));
+        }
+        return reportedSettings;
     }
 
     boolean isReadOnly() {

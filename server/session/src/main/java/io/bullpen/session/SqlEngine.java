@@ -10,6 +10,7 @@ import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.session.fanout.ResultFeeds;
+import io.bullpen.session.index.Indexes;
 import io.bullpen.session.value.ReadBudget;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -17,18 +18,18 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
-/** The SQL service of one coordinator. It holds no resource that needs closing. */
+/** The SQL service of one coordinator.  */
 public final class SqlEngine implements SqlService {
     private final ClusterControl control;
     private final Namespace namespace;
     private final CatalogEditor editor;
     private final LogService log;
     private final ResultFeeds feeds;
+    private final Indexes indexes;
     private final InstantSource clock;
     private final boolean authenticated;
     private final Lock applyLock = new ReentrantLock(true);
-    private final ReadBudget readBudget =
-            new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2);
+    private final ReadBudget readBudget;
 
     /** Creates an engine for which every user is an administrator. */
     public SqlEngine(ClusterControl control, LogService log, Namespace namespace, InstantSource clock) {
@@ -38,14 +39,41 @@ public final class SqlEngine implements SqlService {
     /** Roles apply if {@code authenticated}, which says that callers check a password before they use a session. */
     public SqlEngine(
             ClusterControl control, LogService log, Namespace namespace, InstantSource clock, boolean authenticated) {
+        this(
+                control,
+                log,
+                namespace,
+                clock,
+                authenticated,
+                new ReadBudget((int) (Runtime.getRuntime().maxMemory() >> 20) / 2));
+    }
+
+    SqlEngine(
+            ClusterControl control,
+            LogService log,
+            Namespace namespace,
+            InstantSource clock,
+            boolean authenticated,
+            ReadBudget readBudget) {
+        this.readBudget = readBudget;
         this.authenticated = authenticated;
         this.control = control;
         this.log = log;
         this.clock = clock;
         this.namespace = namespace;
         this.feeds = new ResultFeeds(control, log, readBudget);
+        this.indexes = new Indexes(feeds, namespace);
         this.editor =
                 new CatalogEditor(control, log, namespace, clock, Thread::startVirtualThread, GroupChooser.DEFAULT);
+    }
+
+    /** Starts to load the indexes before they are read, and to store them while this coordinator leads. */
+    public void startIndexes() {
+        indexes.start();
+    }
+
+    public void stopIndexes() {
+        indexes.close();
     }
 
     @Override
@@ -58,7 +86,7 @@ public final class SqlEngine implements SqlService {
         };
         SessionUser sessionUser =
                 authenticated ? SessionUser.ofAuthenticated(user, control.getCatalog()) : SessionUser.ofTrusted(user);
-        WriteCommands writes = new WriteCommands(editor, sessionUser, notices);
+        WriteCommands writes = new WriteCommands(editor, indexes, sessionUser, notices);
         return new ClientSession(
                 control,
                 settings,
@@ -66,8 +94,9 @@ public final class SqlEngine implements SqlService {
                         control,
                         namespace,
                         settings,
-                        new SelectCommands(control, log, namespace, clock, readBudget, notices),
-                        new SubscribeCommands(feeds)),
+                        new SelectCommands(control, log, namespace, clock, readBudget, indexes, notices),
+                        new SubscribeCommands(feeds),
+                        indexes),
                 writes,
                 new ProjectCommands(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one client. One thread at a time uses a session, its commands and their cursors. Calls may block, and
@@ -30,6 +31,11 @@ public interface SqlSession extends AutoCloseable {
 
     /** Returns what {@code sql} requires of its parameters, in the order of their numbers. */
     List<InferredParameter> inferParameters(String sql);
+
+    /** Returns {@code sql} as a point lookup, or null if it is none. It does not block. */
+    default @Nullable PreparedLookup prepareLookup(String sql) {
+        return null;
+    }
 
     /** Returns true between {@code BEGIN} and {@code COMMIT} or {@code ROLLBACK}. */
     boolean isInTransactionBlock();

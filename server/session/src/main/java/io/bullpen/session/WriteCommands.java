@@ -13,6 +13,7 @@ import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.session.index.Indexes;
 import io.bullpen.session.rows.CopyReader;
 import io.bullpen.session.rows.RowStatements;
 import io.bullpen.sql.Statement;
@@ -37,30 +38,36 @@ final class WriteCommands {
 
     private final ClusterControl control;
     private final CatalogEditor editor;
+    private final Indexes indexes;
     private final SessionUser user;
     private final Consumer<String> clientNotices;
     private final AtomicLong changeCount;
 
-    WriteCommands(CatalogEditor editor, SessionUser user, Consumer<String> clientNotices) {
-        this(editor, user, clientNotices, new AtomicLong());
+    WriteCommands(CatalogEditor editor, Indexes indexes, SessionUser user, Consumer<String> clientNotices) {
+        this(editor, indexes, user, clientNotices, new AtomicLong());
     }
 
     private WriteCommands(
-            CatalogEditor editor, SessionUser user, Consumer<String> clientNotices, AtomicLong changeCount) {
+            CatalogEditor editor,
+            Indexes indexes,
+            SessionUser user,
+            Consumer<String> clientNotices,
+            AtomicLong changeCount) {
         this.control = editor.getControl();
         this.changeCount = changeCount;
         this.editor = editor;
+        this.indexes = indexes;
         this.user = user;
         this.clientNotices = clientNotices;
     }
 
     /** See {@link CatalogEditor#withExemptDependents}. */
     WriteCommands withExemptDependents(Set<String> names) {
-        return new WriteCommands(editor.withExemptDependents(names), user, clientNotices, changeCount);
+        return new WriteCommands(editor.withExemptDependents(names), indexes, user, clientNotices, changeCount);
     }
 
     WriteCommands createDryRun(Consumer<String> notices) {
-        return new WriteCommands(editor.createDryRun(), user, notices);
+        return new WriteCommands(editor.createDryRun(), indexes, user, notices);
     }
 
     Catalog getCatalog() {
@@ -91,6 +98,7 @@ final class WriteCommands {
             case TABLE -> dropTable(statement);
             case QUERY -> dropQuery(statement);
             case VIEW, FUNCTION -> dropDefinition(statement);
+            case INDEX -> dropIndex(statement);
             case USER -> dropUser(statement);
         };
     }
@@ -132,6 +140,31 @@ final class WriteCommands {
     private Result dropDefinition(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropDefinition(statement, user, notices));
         return new Result.Completion("DROP " + statement.kind());
+    }
+
+    /** Returns once the index has the committed rows and is stored. An index that fails before that is dropped again. */
+    Result createIndex(Statement.CreateIndex statement) throws InterruptedException {
+        boolean existed = control.getCatalog().indexes().containsKey(statement.name());
+        Catalog catalog = awaitChange(notices -> editor.createIndex(statement, user, notices));
+        if (!existed && !control.isDryRun()) {
+            Statement.Drop drop = new Statement.Drop(Statement.ObjectKind.INDEX, statement.name(), true);
+            try {
+                indexes.awaitCreation(CatalogLookup.requireIndex(catalog, statement.name()));
+            } catch (QueryException | InterruptedException failure) {
+                if (CatalogLookup.requireIndex(catalog, statement.name())
+                        .equals(control.getCatalog().indexes().get(statement.name()))) {
+                    dropIndex(drop);
+                }
+                throw failure;
+            }
+        }
+        return new Result.Completion("CREATE INDEX");
+    }
+
+    private Result dropIndex(Statement.Drop statement) throws InterruptedException {
+        awaitChange(notices -> editor.dropIndex(statement, user, notices));
+        indexes.closeDropped();
+        return new Result.Completion("DROP INDEX");
     }
 
     Result createUser(Statement.CreateUser statement) throws InterruptedException {

@@ -3,6 +3,8 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.fanout.ResultFeeds;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
@@ -101,6 +103,16 @@ class FanOutTest extends LiveFixture {
             List<Long> values =
                     Stream.of(expected.split(" ")).map(Long::valueOf).toList();
             assertThat(listValues(readRows(rows, values.size()))).containsExactlyInAnyOrderElementsOf(values);
+        }
+    }
+
+    @Test
+    void deliversOtherPartitionsWhileOneHasAnOpenTransaction() throws InterruptedException {
+        changeLog(() ->
+                topics.appendTransaction(new LogPartition(TOPIC, 0), ByteSlice.ofUtf8("{\"n\":-1}"), 600_000, true));
+        try (var rows = openRows(engine, "SUBSCRIBE q FROM EARLIEST")) {
+            appendResults(1, 2);
+            assertThat(listValues(readRows(rows, 2))).containsExactly(1L, -1L);
         }
     }
 

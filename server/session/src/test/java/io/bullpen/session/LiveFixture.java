@@ -2,8 +2,11 @@ package io.bullpen.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Namespace;
+import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -17,6 +20,8 @@ abstract class LiveFixture extends SessionFixture {
 
     private final List<SqlSession> sessions = new CopyOnWriteArrayList<>();
 
+    private final List<SqlEngine> otherEngines = new ArrayList<>();
+
     LiveFixture() {
         // A feed that fetches without a pause would hardly ever release the simulator.
         logCallListener = () -> LockSupport.parkNanos(100_000);
@@ -25,24 +30,48 @@ abstract class LiveFixture extends SessionFixture {
     @AfterEach
     void closeSessions() {
         sessions.forEach(SqlSession::close);
+        engine.stopIndexes();
+        otherEngines.forEach(SqlEngine::stopIndexes);
     }
 
     @Override
     void appendValue(String topic, int partition, String value) {
+        changeLog(() -> super.appendValue(topic, partition, value));
+    }
+
+    /** Returns another coordinator's engine, whose readers and indexes share {@code mebibytes}. */
+    SqlEngine addEngine(int mebibytes, boolean authenticated) {
+        otherEngines.add(new SqlEngine(
+                control, log, Namespace.DEFAULT, InstantSource.system(), authenticated, new ReadBudget(mebibytes)));
+        return otherEngines.getLast();
+    }
+
+    static Result executeAs(SqlSession session, String sql) throws InterruptedException {
+        return session.parseCommands(sql).getFirst().prepareExecution().action().execute();
+    }
+
+    List<List<Object>> readAllRows(SqlEngine target, String sql) throws InterruptedException {
+        List<List<Object>> rows = new ArrayList<>();
+        try (var cursor = openRows(target, sql)) {
+            while (rows.addAll(cursor.readBatch())) {}
+        }
+        return rows;
+    }
+
+    void waitForRows(String sql, String... expected) throws Exception {
+        waitUntil(() -> queryRows(sql).equals(List.of(expected)));
+    }
+
+    void changeLog(Runnable change) {
         synchronized (simulator) {
-            super.appendValue(topic, partition, value);
+            change.run();
         }
     }
 
     ResultCursor<List<Object>> openRows(SqlEngine target, String sql) throws InterruptedException {
         SqlSession session = target.openSession("analyst", _ -> {});
         sessions.add(session);
-        return ((Result.Rows) session.parseCommands(sql)
-                        .getFirst()
-                        .prepareExecution()
-                        .action()
-                        .execute())
-                .cursor();
+        return ((Result.Rows) executeAs(session, sql)).cursor();
     }
 
     static List<List<Object>> readRows(ResultCursor<List<Object>> cursor, int rowCount) throws InterruptedException {

@@ -77,7 +77,8 @@ class QueuedAuthorizationTest extends SessionFixture {
         control.earliestCutsByDataflow.put(getDataflow("q").id(), toNanos(1_000));
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
                 "worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of())));
-        WriteCommands writes = new WriteCommands(editor, SessionUser.ofAuthenticated("ann", control.catalog), _ -> {});
+        WriteCommands writes = new WriteCommands(
+                editor, createIndexes(), SessionUser.ofAuthenticated("ann", control.catalog), _ -> {});
         FutureTask<Result> purge =
                 new FutureTask<>(() -> writes.dropObject((Statement.Drop) parseStatement("DROP QUERY q PURGE")));
         Thread.startVirtualThread(purge);

@@ -119,7 +119,8 @@ class ReadMemoryTest extends SessionFixture {
     }
 
     private ResultCursor<?> openCursor(String sql, ReadBudget budget) throws InterruptedException {
-        var commands = new SelectCommands(control, log, Namespace.DEFAULT, () -> Instant.EPOCH, budget, notices::add);
+        var commands = new SelectCommands(
+                control, log, Namespace.DEFAULT, () -> Instant.EPOCH, budget, createIndexes(), notices::add);
         return ((Result.Rows) commands.prepareSelect(SqlText.of(sql)).action().execute()).cursor();
     }
 

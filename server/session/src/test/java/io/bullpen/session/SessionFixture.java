@@ -19,6 +19,9 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.session.fanout.ResultFeeds;
+import io.bullpen.session.index.Indexes;
+import io.bullpen.session.value.ReadBudget;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
@@ -60,6 +63,10 @@ abstract class SessionFixture {
     /** Converts milliseconds after the start of the simulation, 2027-01-08 00:00:00, to epoch nanoseconds. */
     static long toNanos(long relativeMillis) {
         return (Simulator.START_EPOCH_MILLIS + relativeMillis) * 1_000_000;
+    }
+
+    Indexes createIndexes() {
+        return new Indexes(new ResultFeeds(control, log, new ReadBudget(0)), Namespace.DEFAULT);
     }
 
     SqlEngine createEngine() {

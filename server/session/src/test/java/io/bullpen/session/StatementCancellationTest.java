@@ -25,6 +25,7 @@ class StatementCancellationTest extends SessionFixture {
                     InstantSource.system(),
                     Thread::startVirtualThread,
                     GroupChooser.DEFAULT),
+            createIndexes(),
             SessionUser.ofTrusted("bullpen"),
             _ -> {});
 

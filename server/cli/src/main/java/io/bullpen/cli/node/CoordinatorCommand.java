@@ -70,9 +70,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
                         coordinator, engine, environment.log(), environment.namespace(), InstantSource.system()),
                 authenticator);
         coordinator.start();
+        engine.startIndexes();
         Thread.ofPlatform().name("parser-loader").daemon().start(QueryTranslator::loadParser);
         return lifecycle.runUntilSignal("coordinator %s with SQL on %s:%d".formatted(id, host, sqlPort), () -> {
             sqlServer.close();
+            engine.stopIndexes();
             coordinator.close();
             console.close();
         });

@@ -39,6 +39,7 @@ public final class SystemTopics {
     public static Map<String, String> getRequiredSettings(Namespace namespace, String topic) {
         boolean permanent = topic.equals(namespace.getCatalogPartition().topic())
                 || topic.equals(namespace.getPositionPartition().topic())
+                || topic.startsWith(namespace.getIndexTopic(""))
                 || namespace.isDataflowTopic(topic);
         return permanent ? PERMANENT : Map.of();
     }
@@ -52,6 +53,10 @@ public final class SystemTopics {
 
     public static CompletableFuture<Void> createArchiveTopic(LogService log, ArchiveTopic topic) {
         return log.createTopic(topic.name(), ArchiveTopic.PARTITION_COUNT, withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
+    }
+
+    public static CompletableFuture<Void> createIndexTopic(LogService log, Namespace namespace, String index) {
+        return log.createTopic(namespace.getIndexTopic(index), 1, withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
     }
 
     public static CompletableFuture<Void> createArchiverLeaseTopic(LogService log, Namespace namespace) {

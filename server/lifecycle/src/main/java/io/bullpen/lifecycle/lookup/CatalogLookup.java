@@ -2,6 +2,7 @@ package io.bullpen.lifecycle.lookup;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.QueryLineage;
@@ -133,6 +134,13 @@ public final class CatalogLookup {
                         "query \"%s\" does not exist; SHOW QUERIES lists the queries".formatted(name)));
     }
 
+    public static IndexEntry requireIndex(Catalog catalog, String name) {
+        return Optional.ofNullable(catalog.indexes().get(name))
+                .orElseThrow(() -> new QueryException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "index \"%s\" does not exist; SHOW INDEXES lists the indexes".formatted(name)));
+    }
+
     /** Returns the strategy of {@code entry} in the latest plan version. */
     public static Strategy getStrategy(Catalog catalog, QueryEntry entry) {
         return catalog.getPlan(entry.dataflowId())
@@ -185,6 +193,11 @@ public final class CatalogLookup {
                     SqlState.DUPLICATE_OBJECT,
                     ObjectKind.of(definition).formatName(name)
                             + " already exists; drop or replace it, or choose another name");
+        }
+        if (catalog.indexes().containsKey(name)) {
+            throw new QueryException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "index \"%s\" already exists; drop it or choose another name".formatted(name));
         }
         if (findTable(catalog, name).isPresent()) {
             throw new QueryException(

@@ -10,6 +10,7 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.index.IndexDependents;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
@@ -34,6 +35,7 @@ public final class QueryRemoval {
         }
         QueryEntry dropped = CatalogLookup.requireQuery(catalog, statement.name());
         Dependents.checkDrop(context, statement.name());
+        IndexDependents.checkDrop(context.catalog(), statement.name());
         if (statement.purge()) {
             ChosenTopics.refusePurge(dropped);
             return endQuery(context, statement, dropped);

@@ -9,6 +9,7 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.index.IndexDependents;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -31,6 +32,7 @@ final class QueryReplacement {
     static CompletableFuture<Catalog> replaceQuery(
             ChangeContext context, QueryEntry old, QueryDraft draft, Function<StreamEntry, StreamTail> tails) {
         checkCompatible(old, draft);
+        IndexDependents.checkReplacement(context.catalog(), old, draft.plan());
         QueryEntry writer = QueryLineage.of(context.catalog(), old).getLastWriter();
         // A definition that has yet to take the output is skipped, unless its statement has accepted other delays.
         if (writer.getResetNanos() == old.getResetNanos()) {

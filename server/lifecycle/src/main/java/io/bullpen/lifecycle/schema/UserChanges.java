@@ -3,6 +3,7 @@ package io.bullpen.lifecycle.schema;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -57,15 +58,24 @@ public record UserChanges(ChangeContext context, SessionUser actor) {
 
     /** A later user with the same name would otherwise inherit the objects. */
     private void checkOwnsNothing(UserEntry user) {
+        for (IndexEntry index : context.catalog().indexes().values()) {
+            if (index.owner().equals(user.name())) {
+                throw createOwnerError(user, ObjectKind.INDEX.formatName(index.name()));
+            }
+        }
         for (Definition definition :
                 CatalogLookup.collectDefinitions(context.catalog()).values()) {
             if (definition.owner().equals(user.name())) {
-                throw new QueryException(
-                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "user \"%s\" owns %s; drop the user's objects first, or change the password instead"
-                                .formatted(user.name(), CatalogLookup.formatName(context.catalog(), definition)));
+                throw createOwnerError(user, CatalogLookup.formatName(context.catalog(), definition));
             }
         }
+    }
+
+    private static QueryException createOwnerError(UserEntry user, String object) {
+        return new QueryException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "user \"%s\" owns %s; drop the user's objects first, or change the password instead"
+                        .formatted(user.name(), object));
     }
 
     private CompletableFuture<Catalog> recordUser(UserEntry user) {

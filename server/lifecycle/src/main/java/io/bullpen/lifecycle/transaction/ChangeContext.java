@@ -102,6 +102,7 @@ public record ChangeContext(
             if (latest.nextId() != catalog.nextId()
                     || !latest.users().equals(catalog.users())
                     || !latest.definitions().equals(catalog.definitions())
+                    || !latest.indexes().equals(catalog.indexes())
                     || !latest.references().equals(catalog.references())
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listTopicIds(latest).equals(listTopicIds(catalog))

@@ -59,20 +59,20 @@ final class ChunkStore implements AutoCloseable {
         return addChunks(tailReader, tailCache);
     }
 
-    /** Fetches once from {@code offsets} toward {@code endOffsets}, unless another cursor has loaded one of those chunks meanwhile. */
-    void loadHistory(long[] offsets, long[] endOffsets) throws InterruptedException {
+    /** Fetches once from {@code offsets} toward {@code endOffsets}, unless another cursor has loaded one of those chunks meanwhile. Returns false if the log has none of them yet. */
+    boolean loadHistory(long[] offsets, long[] endOffsets) throws InterruptedException {
         historyLock.lockInterruptibly();
         try {
             List<OffsetRange> ranges = new ArrayList<>();
             for (int partition = 0; partition < offsets.length; partition++) {
                 if (offsets[partition] < endOffsets[partition] && findChunk(partition, offsets[partition]) != null) {
-                    return;
+                    return true;
                 }
                 Long cachedStart = chunksByPartition.get(partition).higherKey(offsets[partition]);
                 long end = Math.min(endOffsets[partition], Objects.requireNonNullElse(cachedStart, Long.MAX_VALUE));
                 ranges.add(new OffsetRange(offsets[partition], Math.max(offsets[partition], end)));
             }
-            fetchHistory(ranges);
+            return fetchHistory(ranges);
         } finally {
             historyLock.unlock();
         }
@@ -100,16 +100,15 @@ final class ChunkStore implements AutoCloseable {
         }
     }
 
-    private void fetchHistory(List<OffsetRange> ranges) throws InterruptedException {
+    private boolean fetchHistory(List<OffsetRange> ranges) throws InterruptedException {
         ResultReader reader = Objects.requireNonNullElseGet(historyReader, () -> readerFactory.apply(ranges));
         historyReader = reader;
         try {
             reader.resetRanges(ranges);
-            if (!reader.isFinished()) {
-                reader.fetchRecords();
-                var _ = addChunks(reader, historyCache);
-            }
+            boolean advanced = reader.isFinished() || reader.fetchRecords();
+            var _ = addChunks(reader, historyCache);
             lastLoadNanos = System.nanoTime();
+            return advanced;
         } catch (InterruptedException | RuntimeException failure) {
             closeReader();
             throw failure;

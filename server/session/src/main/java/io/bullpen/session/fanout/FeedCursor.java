@@ -89,8 +89,9 @@ public final class FeedCursor implements AutoCloseable {
     public void awaitRows(long timeoutNanos) throws InterruptedException {
         if (hasReachedTarget()) {
             feed.getWaiters().awaitChunks(waiter, target, offsets, timeoutNanos);
-        } else {
-            feed.getChunks().loadHistory(offsets, target.offsets());
+        } else if (!feed.getChunks().loadHistory(offsets, target.offsets())) {
+            feed.getWaiters().lowerTail(offsets);
+            target = feed.getWaiters().getTail();
         }
     }
 

@@ -82,7 +82,8 @@ public final class ResultFeeds {
 
     /** Opens a cursor at {@code offsets} that is woken by every fetch, and continues after a suspension of its query. */
     public FeedCursor openFollower(QueryEntry entry, Topic topic, long[] offsets) {
-        return openCursor(entry, topic, offsets, null, /* followsEveryFetch= */ true);
+        // The query writes no partition that was added to its topic.
+        return openCursor(entry, topic.selectPartitions(offsets.length), offsets, null, /* followsEveryFetch= */ true);
     }
 
     FeedCursor openCursor(

@@ -2,6 +2,7 @@ package io.bullpen.session.fanout;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class WaitingCursors {
     private final Set<Waiter> filteredWaiters = new HashSet<>();
     private final Map<Integer, Map<Object, Set<Waiter>>> waitersByColumnAndValue = new HashMap<>();
     private int waitingCount;
+
+    /** The end of the last published chunk of each partition. Above it, the tail may lie within an open transaction. */
+    private final long[] publishedOffsets;
 
     /** Is replaced under the lock. */
     private volatile Tail tail;
@@ -54,6 +59,7 @@ final class WaitingCursors {
 
     WaitingCursors(long[] offsets) {
         tail = new Tail(offsets, FeedCursor.NEVER);
+        publishedOffsets = new long[offsets.length];
     }
 
     Tail getTail() {
@@ -78,6 +84,19 @@ final class WaitingCursors {
                                 .computeIfAbsent(value, _ -> new HashSet<>(4))
                                 .add(waiter));
             }
+        });
+    }
+
+    /** Moves the tail back to {@code stalledOffsets}, from which nothing can be read yet, so that a cursor there can wait for all partitions. */
+    void lowerTail(long[] stalledOffsets) {
+        runLocked(() -> {
+            long[] offsets = tail.offsets().clone();
+            for (int partition = 0; partition < offsets.length; partition++) {
+                if (publishedOffsets[partition] <= stalledOffsets[partition]) {
+                    offsets[partition] = Math.min(offsets[partition], stalledOffsets[partition]);
+                }
+            }
+            tail = new Tail(offsets, FeedCursor.NEVER);
         });
     }
 
@@ -165,9 +184,7 @@ final class WaitingCursors {
                     dispatchChunk(chunk, columnIndex, waitersByValue, woken);
                 }
             });
-            long[] offsets = reached.offsets().clone();
-            raiseOffsets(offsets, tail.offsets());
-            tail = new Tail(offsets, Math.max(reached.completeNanos(), tail.completeNanos()));
+            tail = advanceTail(chunks, reached);
         });
         woken.forEach(LockSupport::unpark);
     }
@@ -186,6 +203,21 @@ final class WaitingCursors {
                     endWait(waiter, woken);
                 }));
         woken.forEach(LockSupport::unpark);
+    }
+
+    /** The tail may have been raised or lowered during the fetch. */
+    private Tail advanceTail(List<CachedChunk> chunks, Tail reached) {
+        long[] offsets = tail.offsets().clone();
+        for (CachedChunk chunk : chunks) {
+            int partition = chunk.getRows().getPartition();
+            OffsetRange range = chunk.getRows().getRange();
+            publishedOffsets[partition] = range.end();
+            offsets[partition] = range.contains(offsets[partition]) ? range.end() : offsets[partition];
+        }
+        boolean hasReached = IntStream.range(0, offsets.length)
+                .allMatch(partition -> offsets[partition] >= reached.offsets()[partition]);
+        return new Tail(
+                offsets, Math.max(hasReached ? reached.completeNanos() : FeedCursor.NEVER, tail.completeNanos()));
     }
 
     private void dispatchChunk(

@@ -25,15 +25,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 
 /** What a set of SQL files declares. The order of the files and of their statements has no meaning. */
 public final class Project {
     private final Map<String, Declaration> tables = new LinkedHashMap<>();
     private final Map<String, Declaration> definitions = new LinkedHashMap<>();
+    private final Map<String, Declaration> indexes = new LinkedHashMap<>();
     private final List<RowSource> rowSources = new ArrayList<>();
 
     private record RowSource(
@@ -64,6 +67,10 @@ public final class Project {
     /** Returns the views, functions and queries by name. */
     Map<String, Declaration> getDefinitions() {
         return definitions;
+    }
+
+    Map<String, Declaration> getIndexes() {
+        return indexes;
     }
 
     /** Returns the tables by name. Without access to Kafka, each must list its columns. */
@@ -141,6 +148,7 @@ public final class Project {
                 addObject(tables, create.table().name(), declaration);
             case Statement.CreateDefinition create -> addObject(definitions, create.name(), declaration);
             case Statement.CreateQuery create -> addObject(definitions, create.name(), declaration);
+            case Statement.CreateIndex create -> addObject(indexes, create.name(), declaration);
             case Statement.Insert insert ->
                 rowSources.add(new RowSource(
                         declaration, insert.table(), (version, _) -> RowStatements.insertRows(insert, version)));
@@ -159,7 +167,11 @@ public final class Project {
     }
 
     private void addObject(Map<String, Declaration> objects, String name, Declaration declaration) {
-        Declaration other = tables.containsKey(name) ? tables.get(name) : definitions.get(name);
+        Declaration other = Stream.of(tables, definitions, indexes)
+                .map(declared -> declared.get(name))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         if (other != null) {
             throw new QueryException(
                     SqlState.DUPLICATE_OBJECT,
@@ -171,6 +183,6 @@ public final class Project {
     private static QueryException createUnsupportedError() {
         return new QueryException(
                 SqlState.FEATURE_NOT_SUPPORTED,
-                "the files can contain only CREATE TABLE, VIEW, FUNCTION or QUERY, INSERT, and \\copy table FROM 'file'");
+                "the files can contain only CREATE TABLE, VIEW, FUNCTION, QUERY or INDEX, INSERT, and \\copy table FROM 'file'");
     }
 }

@@ -1,6 +1,7 @@
 package io.bullpen.session.project;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -52,7 +53,9 @@ public final class ProjectDiff {
                 path -> Optional.ofNullable(statement.files().get(path))
                         .orElseThrow(
                                 () -> new QueryException(SqlState.UNDEFINED_OBJECT, "APPLY lacks the file " + path)));
-        if (project.getTables().isEmpty() && project.getDefinitions().isEmpty()) {
+        if (project.getTables().isEmpty()
+                && project.getDefinitions().isEmpty()
+                && project.getIndexes().isEmpty()) {
             throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "no *.sql file has a CREATE statement");
         }
         prune = statement.prune();
@@ -63,10 +66,16 @@ public final class ProjectDiff {
                 undeclaredObjects.put(name, CatalogLookup.getKind(catalog, definition));
             }
         });
+        catalog.indexes().forEach((name, index) -> {
+            if (isAdministrator || index.owner().equals(user.name())) {
+                undeclaredObjects.put(name, Statement.ObjectKind.INDEX);
+            }
+        });
         if (isAdministrator) {
             CatalogLookup.listTables(catalog)
                     .forEach(table -> undeclaredObjects.put(table.name(), Statement.ObjectKind.TABLE));
         }
+        project.getIndexes().keySet().forEach(name -> markDeclared(name, Statement.ObjectKind.INDEX));
         project.getTables().keySet().forEach(name -> markDeclared(name, Statement.ObjectKind.TABLE));
         project.getDefinitions()
                 .forEach((name, declaration) -> markDeclared(
@@ -94,9 +103,12 @@ public final class ProjectDiff {
 
     public List<Function<Catalog, List<Change>>> listPhases() {
         return List.of(
+                catalog -> listDrops(catalog, Statement.ObjectKind.INDEX),
+                this::listChangedIndexDrops,
                 _ -> listConflictDrops(),
                 this::compareTables,
                 this::compareDefinitions,
+                this::listNewIndexes,
                 catalog -> listDrops(catalog, Statement.ObjectKind.QUERY),
                 catalog -> listDrops(catalog, Statement.ObjectKind.VIEW),
                 catalog -> listDrops(catalog, Statement.ObjectKind.FUNCTION),
@@ -115,6 +127,40 @@ public final class ProjectDiff {
                     return table.getChanges();
                 })));
         return changes;
+    }
+
+    /** An index may hold rows that have left the result topic, so only {@code prune} replaces one. */
+    private List<Change> listChangedIndexDrops(Catalog catalog) {
+        List<Change> changes = new ArrayList<>();
+        project.getIndexes().forEach((name, declaration) -> {
+            Statement.CreateIndex declared = (Statement.CreateIndex) declaration.statement();
+            IndexEntry old = catalog.indexes().get(name);
+            if (old == null
+                    || (old.query().equals(declared.query()) && old.keyColumns().equals(declared.columns()))) {
+                return;
+            }
+            if (!prune) {
+                throw declaration.locateError(new QueryException(
+                        SqlState.DUPLICATE_OBJECT,
+                        "index \"%s\" exists with another query or other columns; use --prune to drop it and build the new one from the retained results"
+                                .formatted(name)));
+            }
+            changes.add(createDrop(Statement.ObjectKind.INDEX, name, "another query or other columns in the files"));
+        });
+        return changes;
+    }
+
+    private List<Change> listNewIndexes(Catalog catalog) {
+        return project.getIndexes().entrySet().stream()
+                .filter(declared -> !catalog.indexes().containsKey(declared.getKey()))
+                .map(declared -> new Change(
+                        Change.Action.CREATE,
+                        Statement.ObjectKind.INDEX,
+                        declared.getKey(),
+                        "",
+                        new Change.Operation.Execute(declared.getValue().statement()),
+                        declared.getValue()))
+                .toList();
     }
 
     private List<Change> compareDefinitions(Catalog catalog) {
@@ -188,6 +234,7 @@ public final class ProjectDiff {
 
     private List<Change> listConflictDrops() {
         return Stream.of(
+                        Statement.ObjectKind.INDEX,
                         Statement.ObjectKind.QUERY,
                         Statement.ObjectKind.VIEW,
                         Statement.ObjectKind.FUNCTION,

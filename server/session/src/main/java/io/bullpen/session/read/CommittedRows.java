@@ -1,6 +1,7 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SourceGap;
@@ -10,6 +11,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
@@ -59,12 +61,23 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
                 .toList();
     }
 
-    /** Returns the tables, and the results of each query whose name no table has. */
+    /** Returns the tables, the results of each query whose name no table has, and each index as a table with a primary key. */
     public static Collection<Table> listRelations(Catalog catalog) {
         Map<String, Table> relations = new TreeMap<>();
         for (QueryEntry entry : CatalogLookup.listCurrentQueries(catalog)) {
             StandingQuery query = entry.query();
             relations.put(query.name(), BoundedQuery.describeStoredRows(query.name(), listColumns(query)));
+        }
+        for (IndexEntry index : catalog.indexes().values()) {
+            List<Column> columns = listColumns(
+                    CatalogLookup.requireQuery(catalog, index.query()).query());
+            List<String> names = columns.stream().map(Column::name).toList();
+            relations.put(
+                    index.name(),
+                    new ReferenceTable(
+                            index.name(),
+                            columns,
+                            index.keyColumns().stream().map(names::indexOf).toList()));
         }
         CatalogLookup.listTables(catalog).forEach(table -> relations.put(table.name(), table));
         return relations.values();

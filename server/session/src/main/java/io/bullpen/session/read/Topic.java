@@ -49,6 +49,11 @@ public record Topic(LogService log, String name, String id, boolean logAppendTim
         });
     }
 
+    /** Returns this topic with only its first {@code partitionCount} partitions. */
+    public Topic selectPartitions(int partitionCount) {
+        return new Topic(log, name, id, logAppendTime, offsets.subList(0, partitionCount));
+    }
+
     public long[] listStartOffsets() {
         return offsets.stream().mapToLong(OffsetRange::start).toArray();
     }

@@ -33,8 +33,8 @@ public final class LocalSelect {
         this.catalog = catalog;
     }
 
-    /** Returns true if the query joins or groups rows, which takes as much memory as a preview. */
-    public boolean needsOperators() {
+    /** Returns true if {@code query} joins or groups rows, which takes as much memory as a preview. */
+    public static boolean needsOperators(BoundedQuery query) {
         return query.plan().listNodes().stream()
                 .anyMatch(node -> node instanceof LookupJoinNode
                         || node instanceof WindowAggregateNode
@@ -52,8 +52,13 @@ public final class LocalSelect {
     public ResultCursor<List<@Nullable Object>> transformRows(
             ResultCursor<List<@Nullable Object>> rows, LongConsumer reservation) {
         Rows output = new Rows(query.plan().findStream().columns(), rows);
-        for (LogicalNode node : query.plan().listNodes()) {
-            output = applyNode(node, output, reservation);
+        try {
+            for (LogicalNode node : query.plan().listNodes()) {
+                output = applyNode(node, output, reservation);
+            }
+        } catch (RuntimeException failure) {
+            rows.close();
+            throw failure;
         }
         return new OrderedRows(query, output.cursor(), reservation);
     }

@@ -2,6 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowInput;
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
@@ -51,7 +52,10 @@ public final class ObjectDescription {
         ObjectDescription description = new ObjectDescription(catalog);
         String name = statement.name();
         Definition definition = catalog.definitions().get(name);
-        if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Statement.ObjectKind.FUNCTION) {
+        if (statement.kind() == Statement.ObjectKind.INDEX
+                || (statement.kind() == null && catalog.indexes().containsKey(name))) {
+            description.addIndex(CatalogLookup.requireIndex(catalog, name), namespace);
+        } else if (statement.kind() == Statement.ObjectKind.VIEW || statement.kind() == Statement.ObjectKind.FUNCTION) {
             description.addDefinition(CatalogLookup.requireDefinition(catalog, statement.kind(), name));
         } else if (statement.kind() == null && definition != null) {
             description.addDefinition(definition);
@@ -108,6 +112,18 @@ public final class ObjectDescription {
         addProperty(
                 "rejected topic", namespace.getRejectedPartition(table.name()).topic());
         addSchema(table.format(), RecordFormat.of(table.format()).formatSourceSchema(table));
+    }
+
+    private void addIndex(IndexEntry index, Namespace namespace) {
+        addColumns(CatalogLookup.requireQuery(catalog, index.query())
+                .query()
+                .plan()
+                .columns());
+        addProperty("key", String.join(", ", index.keyColumns()));
+        addProperty("query", index.query());
+        addProperty("owner", index.owner());
+        addProperty("rows since", StatusViews.formatTime(index.startNanos(), "the beginning"));
+        addProperty("snapshot topic", namespace.getIndexTopic(index.name()));
     }
 
     private void addReference(ReferenceEntry entry) {

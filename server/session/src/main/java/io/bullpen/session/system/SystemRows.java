@@ -1,5 +1,6 @@
 package io.bullpen.session.system;
 
+import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
@@ -25,7 +26,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The leading columns of the tables in {@code schema.sql}. Streams appear as tables, and queries as views. */
+/** The leading columns of the tables in {@code schema.sql}. Streams appear as tables, and queries and indexes as views. */
 final class SystemRows {
     private static final int CATALOG_OID = 11;
     private static final int PUBLIC_OID = 2200;
@@ -64,11 +65,20 @@ final class SystemRows {
                 CatalogLookup.collectDefinitions(context.catalog()).values();
         Set<String> roles = new TreeSet<>(context.catalog().users().keySet());
         roles.add(context.user());
+        context.catalog().indexes().values().forEach(index -> roles.add(index.owner()));
         definitions.forEach(definition -> roles.add(definition.owner()));
         roleOids = assignOids(roles);
         for (Table table : CatalogLookup.listTables(context.catalog())) {
             List<Column> columns = table instanceof StreamTable stream ? stream.listRecordColumns() : table.columns();
             relations.put(table.name(), new Relation(table.name(), "r", 0, columns));
+        }
+        for (IndexEntry index : context.catalog().indexes().values()) {
+            List<Column> columns = CatalogLookup.requireQuery(context.catalog(), index.query())
+                    .query()
+                    .plan()
+                    .columns();
+            relations.put(
+                    index.name(), new Relation(index.name(), "v", roleOids.getOrDefault(index.owner(), 0), columns));
         }
         Set<String> names = new TreeSet<>(relations.keySet());
         for (Definition definition : definitions) {

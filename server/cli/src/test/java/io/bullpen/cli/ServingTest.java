@@ -1,0 +1,250 @@
+package io.bullpen.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.environment.log.LogPartition;
+import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.kafka.KafkaLogService;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Indexes and subscriptions on real processes, through JDBC. */
+@Timeout(240)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ServingTest {
+    private static final int KEY_COUNT = 200;
+    private static final long START_MILLIS =
+            Instant.parse("2026-01-05T14:30:00Z").toEpochMilli();
+
+    private ProcessCluster cluster;
+    private KafkaLogService log;
+    private KafkaProducer<String, String> producer;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new ProcessCluster(directory);
+        cluster.runCommand(
+                "cluster start --workers 2 --coordinators 2 --threads 1 --worker-heap 512m --no-sync --base-port "
+                        + ProcessCluster.findBasePort());
+        String kafka = cluster.readStatus().kafka();
+        log = new KafkaLogService(kafka, Map.of());
+        producer =
+                new KafkaProducer<>(Map.of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer());
+    }
+
+    @AfterAll
+    void killCluster() throws IOException, InterruptedException {
+        producer.close();
+        log.close();
+        cluster.killNodes();
+    }
+
+    @Test
+    void answersLookupsInEveryProtocol() throws Exception {
+        createIndex("lookups");
+        appendRows("lookups", 0, 2 * KEY_COUNT);
+        waitForRows("lookups", 2 * KEY_COUNT);
+        for (String parameters :
+                List.of("prepareThreshold=1", "prepareThreshold=0", "prepareThreshold=-1", "preferQueryMode=simple")) {
+            try (Connection connection = connect(parameters);
+                    PreparedStatement lookup =
+                            connection.prepareStatement("SELECT id, ts FROM lookups_latest WHERE symbol IN (?, ?)")) {
+                for (int key = 0; key < 20; key++) {
+                    connection.setAutoCommit(key < 10);
+                    lookup.setString(1, Integer.toString(key));
+                    lookup.setString(2, key % 2 == 0 ? null : "'");
+                    assertThat(readColumn(lookup.executeQuery())).containsExactly(Integer.toString(KEY_COUNT + key));
+                }
+                lookup.setString(2, "0");
+                lookup.setFetchSize(1);
+                assertThat(readColumn(lookup.executeQuery())).containsExactlyInAnyOrder("219", "200");
+                assertThatThrownBy(() -> connection.createStatement().execute("SELECT 1 / 0"))
+                        .hasMessageContaining("division");
+                assertThatThrownBy(lookup::executeQuery).hasMessageContaining("transaction is aborted");
+            }
+        }
+    }
+
+    /** The event loop answers lookups, and a thread the other statements, so the responses could overtake each other. */
+    @Test
+    void keepsTheOrderOfPipelinedStatements() throws Exception {
+        createIndex("ordered");
+        appendRows("ordered", 0, KEY_COUNT);
+        waitForRows("ordered", KEY_COUNT);
+        String script = IntStream.range(0, KEY_COUNT)
+                .mapToObj(key -> (key % 7 == 0 ? "SELECT %d" : "SELECT id FROM ordered_latest WHERE symbol = '%d'")
+                        .formatted(key))
+                .collect(Collectors.joining(";"));
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            for (int round = 0; round < 10; round++) {
+                List<String> values = new ArrayList<>();
+                for (boolean hasRows = statement.execute(script); hasRows; hasRows = statement.getMoreResults()) {
+                    values.addAll(readColumn(statement.getResultSet()));
+                }
+                assertThat(values)
+                        .isEqualTo(IntStream.range(0, KEY_COUNT)
+                                .mapToObj(Integer::toString)
+                                .toList());
+            }
+        }
+    }
+
+    @Test
+    void preparesALookupAgainAfterAReplacementAndADrop() throws Exception {
+        createIndex("replaced");
+        appendRows("replaced", 0, KEY_COUNT);
+        waitForRows("replaced", KEY_COUNT);
+        try (Connection connection = connect("prepareThreshold=1");
+                PreparedStatement lookup =
+                        connection.prepareStatement("SELECT * FROM replaced_latest WHERE symbol = ?")) {
+            lookup.setString(1, "7");
+            assertThat(readColumn(lookup.executeQuery())).containsExactly("7");
+            executeSql(
+                    "CREATE OR REPLACE QUERY replaced_rows AS SELECT 'new' AS added, " + formatSelectList("replaced"));
+            assertThat(readColumn(lookup.executeQuery())).containsExactly((String) null);
+            executeSql("DROP INDEX replaced_latest");
+            assertThatThrownBy(lookup::executeQuery).hasMessageContaining("does not exist");
+        }
+    }
+
+    @Test
+    void keepsTheRowsOfDeletedResultsThroughARestart() throws Exception {
+        createIndex("expired");
+        appendRows("expired", 0, 3 * KEY_COUNT);
+        waitForRows("expired", 3 * KEY_COUNT);
+        List<OffsetRange> offsets =
+                log.listOffsets("bullpen.results.expired_rows").join();
+        String storedOffsets = offsets.stream()
+                .map(range -> Long.toString(range.end()))
+                .collect(Collectors.joining(",", "\"offsets\":[", "]"));
+        waitUntil(() -> {
+            List<String> values = new ArrayList<>();
+            PartitionScanner.scanAll(
+                            log,
+                            Runnable::run,
+                            new LogPartition("bullpen.indexes.expired_latest", 0),
+                            record -> values.add(record.getValue().decodeUtf8()))
+                    .join();
+            return values.getLast().contains(storedOffsets);
+        });
+        for (int partition = 0; partition < offsets.size(); partition++) {
+            log.deleteRecords(
+                            new LogPartition("bullpen.results.expired_rows", partition),
+                            offsets.get(partition).end())
+                    .join();
+        }
+        killNodes(node -> node.id().startsWith("coordinator"));
+        cluster.runCommand("cluster start");
+        assertThat(executeSql("SELECT COUNT(*) FROM expired_rows")).containsExactly("0");
+        waitForRows("expired", 3 * KEY_COUNT);
+    }
+
+    private void createIndex(String table) throws IOException, SQLException {
+        log.createTopic(table, 1, Map.of()).join();
+        executeSql("""
+                CREATE TABLE %1$s (id BIGINT, symbol VARCHAR, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = '%1$s', 'format' = 'json');
+                CREATE QUERY %1$s_rows WITH ('start' = 'earliest', 'partitions' = 3) AS SELECT %2$s;
+                CREATE INDEX %1$s_latest ON %1$s_rows (symbol)""".formatted(table, formatSelectList(table)));
+    }
+
+    private static String formatSelectList(String table) {
+        return "MAX(id) OVER (PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING) AS id, symbol, ts FROM " + table;
+    }
+
+    /** Row {@code id} has the symbol {@code id % KEY_COUNT}. A heartbeat releases the last one. */
+    private void appendRows(String table, int startId, int endId) {
+        for (int id = startId; id < endId; id++) {
+            var _ = producer.send(new ProducerRecord<>(
+                    table,
+                    "{\"id\":%d,\"symbol\":\"%d\",\"ts\":%d}".formatted(id, id % KEY_COUNT, START_MILLIS + 10L * id)));
+        }
+        var heartbeat = new ProducerRecord<String, String>(table, null);
+        heartbeat
+                .headers()
+                .add(
+                        RecordCursor.HEARTBEAT_HEADER,
+                        Instant.ofEpochMilli(START_MILLIS + 10L * endId)
+                                .toString()
+                                .getBytes(StandardCharsets.UTF_8));
+        var _ = producer.send(heartbeat);
+        producer.flush();
+    }
+
+    private void waitForRows(String table, int endId) throws Exception {
+        List<String> expected = IntStream.range(endId - KEY_COUNT, endId)
+                .mapToObj(Integer::toString)
+                .toList();
+        waitUntil(() -> executeSql("SELECT id FROM %s_latest ORDER BY id".formatted(table))
+                .equals(expected));
+    }
+
+    private void killNodes(Predicate<LocalStatus.Node> selected) throws IOException {
+        for (LocalStatus.Node node : cluster.readStatus().nodes()) {
+            if (selected.test(node)) {
+                ProcessHandle process = ProcessHandle.of(node.pid()).orElseThrow();
+                process.destroyForcibly();
+                process.onExit().join();
+            }
+        }
+    }
+
+    /** Returns the first column of the result, if there is one. */
+    private List<String> executeSql(String sql) throws IOException, SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            return statement.execute(sql) ? readColumn(statement.getResultSet()) : List.of();
+        }
+    }
+
+    private Connection connect(String parameters) throws IOException, SQLException {
+        return connect(cluster.readStatus().sql(), parameters);
+    }
+
+    private static Connection connect(String libpqUrl, String parameters) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://%s?user=bullpen&%s".formatted(libpqUrl.replaceAll(".*@|\\?.*", ""), parameters));
+    }
+
+    private static List<String> readColumn(ResultSet rows) throws SQLException {
+        List<String> values = new ArrayList<>();
+        while (rows.next()) {
+            values.add(rows.getString(1));
+        }
+        return values;
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(100);
+        }
+    }
+}
