@@ -49,7 +49,9 @@ final class DataStatementParser {
             cursor.expectTokens(")", "where");
             return new Statement.CompareQuery(query, proposed, readFragment());
         }
-        return cursor.tryConsume("subscribe") ? readSubscribe() : new Statement.Select(readQuery());
+        return cursor.tryConsume("subscribe")
+                ? new SubscribeParser(cursor, this).readSubscribe()
+                : new Statement.Select(readQuery());
     }
 
     SqlText readQuery() {
@@ -57,25 +59,6 @@ final class DataStatementParser {
             throw cursor.createSyntaxError("SELECT");
         }
         return readFragment();
-    }
-
-    private Statement readSubscribe() {
-        cursor.tryConsume("to");
-        String query = cursor.readIdentifier("a query name").value();
-        SqlText filter = cursor.tryConsume("where") ? readFragment("from") : null;
-        if (!cursor.tryConsume("from")) {
-            return new Statement.Subscribe(query, filter, null);
-        }
-        // A driver that inlines a parameter encloses it in parentheses.
-        boolean parenthesized = cursor.tryConsume("(");
-        if (cursor.isAtEnd() || cursor.peekToken().kind() == Token.Kind.SYMBOL) {
-            throw cursor.createSyntaxError("a position in single quotes");
-        }
-        String position = cursor.readToken().value();
-        if (parenthesized) {
-            cursor.expectTokens(")");
-        }
-        return new Statement.Subscribe(query, filter, position);
     }
 
     Statement readCopy() {
@@ -164,8 +147,11 @@ final class DataStatementParser {
     private boolean isAtTerminator(String... terminators) {
         Token next = cursor.peekToken();
         boolean isDistinctFrom = next.matches("from") && cursor.peekToken(-1).matches("distinct");
+        boolean isWithTimeZone = next.matches("with") && cursor.peekToken(1).matches("time");
         return next.matches(")")
-                || (!isDistinctFrom && Arrays.stream(terminators).anyMatch(next::matches));
+                || (!isDistinctFrom
+                        && !isWithTimeZone
+                        && Arrays.stream(terminators).anyMatch(next::matches));
     }
 
     private @Nullable SqlText readFilter() {

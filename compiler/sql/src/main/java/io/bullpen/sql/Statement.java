@@ -178,11 +178,27 @@ public sealed interface Statement {
     /** Runs a query once. See {@link QueryTranslator#translateSelect}. */
     record Select(SqlText query) implements Statement {}
 
-    /** Streams committed results. {@code position} is the string, number or lower-case word after FROM. */
+    /**
+     * Streams the committed results of a query, or of the query of an index.
+     *
+     * @param position the string, number or lower-case word after FROM, or {@link #SNAPSHOT}
+     * @param startNanos the time after FROM TIMESTAMP
+     * @param conflationNanos the interval of CONFLATE, or 0
+     */
     record Subscribe(
             String query,
             @Nullable SqlText filter,
-            @Nullable String position) implements Statement {}
+            @Nullable String position,
+            @Nullable Long startNanos,
+            long conflationNanos)
+            implements Statement {
+        /** The position before the current rows of an index. */
+        public static final String SNAPSHOT = "snapshot";
+
+        public Subscribe(String query, @Nullable SqlText filter, @Nullable String position) {
+            this(query, filter, position, null, 0);
+        }
+    }
 
     /** Creates a user. */
     record CreateUser(String name, String password, boolean administrator) implements Statement {

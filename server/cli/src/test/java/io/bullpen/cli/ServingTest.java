@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.cli.local.LocalStatus;
+import io.bullpen.cli.local.Role;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
@@ -23,6 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,15 +41,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Indexes and subscriptions on real processes, through JDBC. */
 @Timeout(240)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ServingTest {
     private static final int KEY_COUNT = 200;
+    private static final int PORTS_PER_COORDINATOR = 3;
     private static final long START_MILLIS =
             Instant.parse("2026-01-05T14:30:00Z").toEpochMilli();
 
+    private final List<String> coordinatorUrls = new ArrayList<>();
     private ProcessCluster cluster;
     private KafkaLogService log;
     private KafkaProducer<String, String> producer;
@@ -51,9 +61,13 @@ class ServingTest {
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new ProcessCluster(directory);
+        int basePort = ProcessCluster.findBasePort();
         cluster.runCommand(
                 "cluster start --workers 2 --coordinators 2 --threads 1 --worker-heap 512m --no-sync --base-port "
-                        + ProcessCluster.findBasePort());
+                        + basePort);
+        for (int index = 0; index < 2; index++) {
+            coordinatorUrls.add("127.0.0.1:%d/bullpen".formatted(basePort + index * PORTS_PER_COORDINATOR));
+        }
         String kafka = cluster.readStatus().kafka();
         log = new KafkaLogService(kafka, Map.of());
         producer =
@@ -166,6 +180,92 @@ class ServingTest {
         cluster.runCommand("cluster start");
         assertThat(executeSql("SELECT COUNT(*) FROM expired_rows")).containsExactly("0");
         waitForRows("expired", 3 * KEY_COUNT);
+    }
+
+    /** Each subscriber continues from its last position, on whichever coordinator accepts it. */
+    @Test
+    void deliversTheCommittedOutputThroughAKilledWorkerAndAKilledCoordinator() throws Exception {
+        createIndex("faults");
+        appendRows("faults", 0, KEY_COUNT);
+        waitForRows("faults", KEY_COUNT);
+        int roundCount = 30;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<List<String>>> subscribers = new ArrayList<>();
+            CountDownLatch started = new CountDownLatch(KEY_COUNT / 10);
+            for (int first = 0; first < KEY_COUNT; first += 10) {
+                String keys = IntStream.range(first, first + 10)
+                        .mapToObj("'%d'"::formatted)
+                        .collect(Collectors.joining(","));
+                subscribers.add(threads.submit(() -> receiveRows(
+                        "SUBSCRIBE faults_latest WHERE symbol IN (%s)".formatted(keys), 10 * roundCount, started)));
+            }
+            started.await();
+            for (int round = 1; round < roundCount; round++) {
+                appendRows("faults", round * KEY_COUNT, (round + 1) * KEY_COUNT);
+                Thread.sleep(100);
+                if (round == 10) {
+                    String busiest = executeSql("SELECT worker FROM bullpen_workers ORDER BY tasks DESC LIMIT 1")
+                            .getFirst();
+                    killNodes(node -> node.id().equals(busiest));
+                } else if (round == 20) {
+                    waitForRows("faults", (round + 1) * KEY_COUNT);
+                    killNodes(node -> node.role() == Role.COORDINATOR && node.leader());
+                }
+            }
+            List<String> received = new ArrayList<>();
+            for (var subscriber : subscribers) {
+                received.addAll(subscriber.get());
+            }
+            cluster.runCommand("cluster start");
+            List<String> committed = readCommittedIds("bullpen.results.faults_rows");
+            assertThat(committed).hasSize(roundCount * KEY_COUNT);
+            Function<String, Integer> toKey = id -> Integer.parseInt(id) % KEY_COUNT;
+            assertThat(received.stream().collect(Collectors.groupingBy(toKey)))
+                    .isEqualTo(committed.stream().collect(Collectors.groupingBy(toKey)));
+            waitForRows("faults", roundCount * KEY_COUNT);
+        }
+    }
+
+    private List<String> receiveRows(String subscribe, int rowCount, CountDownLatch started)
+            throws InterruptedException {
+        List<String> ids = new ArrayList<>();
+        String position = "snapshot";
+        for (int attempt = 0; ids.size() < rowCount; attempt++) {
+            try (Connection connection = connect(coordinatorUrls.get(attempt % coordinatorUrls.size()), "")) {
+                CopyOut copy = connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyOut("COPY (%s FROM '%s') TO STDOUT".formatted(subscribe, position));
+                while (ids.size() < rowCount) {
+                    String[] fields = new String(copy.readFromCopy(), StandardCharsets.UTF_8)
+                            .strip()
+                            .split("\t", -1);
+                    position = fields[4];
+                    if (fields[3].equals("snapshot_end")) {
+                        started.countDown();
+                    } else {
+                        ids.add(fields[0]);
+                    }
+                }
+            } catch (SQLException failure) {
+                assertThat(failure.getSQLState()).as("%s", failure).matches("08...|57P03");
+                Thread.sleep(100);
+            }
+        }
+        return ids;
+    }
+
+    private List<String> readCommittedIds(String topic) {
+        List<String> ids = new ArrayList<>();
+        for (int partition = 0; partition < 3; partition++) {
+            PartitionScanner.scanAll(
+                            log,
+                            Runnable::run,
+                            new LogPartition(topic, partition),
+                            record -> ids.add(record.getValue().decodeUtf8().replaceAll("\\{\"id\":(\\d+).*", "$1")))
+                    .join();
+        }
+        return ids;
     }
 
     private void createIndex(String table) throws IOException, SQLException {

@@ -95,7 +95,7 @@ public final class SqlEngine implements SqlService {
                         namespace,
                         settings,
                         new SelectCommands(control, log, namespace, clock, readBudget, indexes, notices),
-                        new SubscribeCommands(feeds),
+                        new SubscribeCommands(feeds, indexes),
                         indexes),
                 writes,
                 new ProjectCommands(writes, applyLock, notices),

@@ -51,7 +51,7 @@ final class StatementParameters {
                 bindFilter(
                         subscribe.filter(),
                         subscribe.query(),
-                        CommittedRows.listColumns(CatalogLookup.requireQuery(catalog, subscribe.query())
+                        CommittedRows.listColumns(SubscribeCommands.requireQuery(catalog, subscribe.query())
                                 .query()));
             case Statement.Insert insert -> {
                 Table table = CatalogLookup.requireTable(catalog, insert.table());

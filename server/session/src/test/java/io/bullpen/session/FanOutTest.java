@@ -3,9 +3,11 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.session.fanout.ResultFeeds;
+import io.bullpen.session.index.Indexes;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.SqlText;
@@ -66,7 +68,7 @@ class FanOutTest extends LiveFixture {
         int rowCount = 12_000;
         ReadBudget budget = new ReadBudget(6);
         ResultFeeds feeds = new ResultFeeds(control, log, budget);
-        SubscribeCommands commands = new SubscribeCommands(feeds);
+        SubscribeCommands commands = new SubscribeCommands(feeds, new Indexes(feeds, Namespace.DEFAULT));
         try (var _ = subscribe(commands, "SUBSCRIBE q");
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> results = new ArrayList<>();

@@ -16,6 +16,7 @@ public final class KeyFilter {
 
     private final int columnIndex;
     private final List<Object> values;
+    private final Set<Object> valueSet;
 
     /** For each of {@code values}, its UTF-8 bytes if it is a string. */
     private final byte[] @Nullable [] encodedValues;
@@ -23,6 +24,7 @@ public final class KeyFilter {
     KeyFilter(int columnIndex, Set<Object> values) {
         this.columnIndex = columnIndex;
         this.values = List.copyOf(values);
+        this.valueSet = values;
         this.encodedValues = this.values.stream()
                 .map(value -> value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null)
                 .toArray(byte[][]::new);
@@ -34,6 +36,10 @@ public final class KeyFilter {
 
     List<Object> getValues() {
         return values;
+    }
+
+    boolean acceptsRow(List<@Nullable Object> row) {
+        return valueSet.contains(row.get(columnIndex));
     }
 
     long estimateBytes() {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The feeds of one coordinator. A feed exists while it has a cursor. Any thread may call it. */
 public final class ResultFeeds {
-    /** The buffers of a feed's fetches. */
-    private static final long FEED_BYTES = 2 << 20;
+    /** The buffers of a reader's fetches. */
+    static final long READER_BYTES = 2 << 20;
 
     private static final long MAX_CACHE_BYTES = 64 << 20;
     private static final int CACHE_BUDGET_DIVISOR = 24;
@@ -90,7 +90,7 @@ public final class ResultFeeds {
             QueryEntry entry, Topic topic, long[] offsets, @Nullable KeyFilter filter, boolean followsEveryFetch) {
         FeedId id = new FeedId(entry.query().id(), topic.id(), offsets.length);
         ResultFeed feed = acquire(feeds, id, () -> {
-            budget.reserveBytes(FEED_BYTES);
+            budget.reserveBytes(READER_BYTES);
             ResultFeed created = new ResultFeed(
                     topic,
                     new ResultWriters(control, entry, topic.id()),
@@ -108,7 +108,7 @@ public final class ResultFeeds {
                 followsEveryFetch,
                 () -> release(feeds, id, unused -> {
                     unused.close();
-                    budget.releaseBytes(FEED_BYTES);
+                    budget.releaseBytes(READER_BYTES);
                 }));
     }
 

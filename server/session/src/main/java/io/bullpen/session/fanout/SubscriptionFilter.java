@@ -42,6 +42,12 @@ public record SubscriptionFilter(
                 conjuncts.isEmpty() ? null : Expressions.combineConjuncts(conjuncts));
     }
 
+    /** Returns those {@code rows} that satisfy the whole filter. */
+    public List<List<@Nullable Object>> filterRows(List<List<@Nullable Object>> rows) {
+        return applyRemainder(
+                keys == null ? rows : rows.stream().filter(keys::acceptsRow).toList());
+    }
+
     /** Returns those {@code rows} that satisfy the remainder. They may have further values after those of the columns. */
     List<List<@Nullable Object>> applyRemainder(List<List<@Nullable Object>> rows) {
         return remainder == null || rows.isEmpty()

@@ -71,6 +71,10 @@ public final class SubscriptionRows implements ResultCursor<List<@Nullable Objec
         return filter.applyRemainder(rows);
     }
 
+    boolean isOpen() {
+        return !closed;
+    }
+
     /** Returns false while older rows than those that the feed has read last remain. */
     boolean isCurrent() {
         return cursor.hasReachedTarget();

@@ -1,10 +1,13 @@
 package io.bullpen.session.fanout;
 
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.session.read.ResultReader;
 import io.bullpen.session.read.ResultWriters;
 import io.bullpen.session.read.Topic;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,17 +17,17 @@ public record Subscriptions(ResultFeeds feeds, QueryEntry entry, SubscriptionFil
 
     /** Returns {@code resultColumns}, followed by the position. */
     public static List<Column> listColumns(List<Column> resultColumns) {
-        return appendTextColumn(resultColumns, POSITION_COLUMN, false);
+        return appendTextColumn(resultColumns, POSITION_COLUMN);
     }
 
     /** Returns {@code columns}, followed by one with {@code preferredName}, which gets a suffix if another has that name. */
-    public static List<Column> appendTextColumn(List<Column> columns, String preferredName, boolean nullable) {
+    public static List<Column> appendTextColumn(List<Column> columns, String preferredName) {
         List<String> names = columns.stream().map(Column::name).toList();
         String name = preferredName;
         for (int suffix = 0; names.contains(name); suffix++) {
             name = preferredName + suffix;
         }
-        return Stream.concat(columns.stream(), Stream.of(new Column(name, SqlType.VARCHAR, nullable)))
+        return Stream.concat(columns.stream(), Stream.of(new Column(name, SqlType.VARCHAR, false)))
                 .toList();
     }
 
@@ -49,7 +52,31 @@ public record Subscriptions(ResultFeeds feeds, QueryEntry entry, SubscriptionFil
                         : createPositions(topic).parseOffsets(position));
     }
 
-    public SubscriptionRows openAtOffsets(Topic topic, long[] offsets) {
+    /** Opens the rows from the first one at {@code start} in each partition. The filter must remove the earlier rows that follow it. */
+    public SubscriptionRows openAtTime(StartTime start) throws InterruptedException {
+        return openInHistory(topic -> {
+            ClusterControl control = feeds.getControl();
+            feeds.getBudget().reserveBytes(ResultFeeds.READER_BYTES);
+            try (ResultReader reader = new ResultReader(
+                    topic,
+                    topic.offsets(),
+                    createWriters(topic),
+                    control.getCatalog().nextId(),
+                    control::readLatestCatalog)) {
+                return new StartSearch(reader, topic, start).findOffsets();
+            } finally {
+                feeds.getBudget().releaseBytes(ResultFeeds.READER_BYTES);
+            }
+        });
+    }
+
+    /** Opens the rows after {@code offsets}, which omit the partitions that were added to the topic. */
+    public SubscriptionRows openAtOffsets(long[] offsets) throws InterruptedException {
+        Topic topic = feeds.describeTopic(entry.topic());
+        return openAtOffsets(topic, Arrays.copyOf(offsets, topic.offsets().size()));
+    }
+
+    private SubscriptionRows openAtOffsets(Topic topic, long[] offsets) {
         return new SubscriptionRows(
                 feeds.openCursor(entry, topic, offsets, filter.keys(), /* followsEveryFetch= */ false),
                 createPositions(topic),

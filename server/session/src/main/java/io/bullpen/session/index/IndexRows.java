@@ -56,7 +56,7 @@ public final class IndexRows implements ResultCursor<List<@Nullable Object>> {
                 indexes.getFollower(index).awaitCurrentTable(CATCH_UP_TIMEOUT).shareRows(keys);
         ReadBudget budget = indexes.getFeeds().getBudget();
         try {
-            budget.reserveBytes(view.byteCount());
+            budget.reserveBytes(estimateBytes(view));
         } catch (QueryException refusal) {
             view.close();
             throw refusal;
@@ -99,10 +99,15 @@ public final class IndexRows implements ResultCursor<List<@Nullable Object>> {
     @Override
     public void close() {
         if (view != null) {
-            budget.releaseBytes(view.byteCount());
+            budget.releaseBytes(estimateBytes(view));
             view.close();
             view = null;
         }
+    }
+
+    /** Counts the rows, and one batch of boxed rows, which are several times as large. */
+    private static long estimateBytes(IndexTable.View view) {
+        return view.byteCount() + Math.min(BATCH_BYTES, 8 * view.byteCount());
     }
 
     private static @Nullable List<byte[]> listKeys(IndexEntry index, Expression predicate) {

@@ -30,10 +30,11 @@ final class IndexTable {
 
     // Guarded by lock.
     @SuppressWarnings("UndefinedEquals") // The strategy compares the arrays.
-private final List<ObjectOpenCustomHashSet<byte[]>> segments = Stream.generate(
+    private final List<ObjectOpenCustomHashSet<byte[]>> segments = Stream.generate(
                     () -> new ObjectOpenCustomHashSet<>(0, RowLayout.KEY_STRATEGY))
             .limit(1 << SEGMENT_BITS)
             .toList();
+
     private final long[] offsets;
     private RowLayout layout;
     private long rowCount;

@@ -38,7 +38,9 @@ record RowLayout(List<Column> columns, int keyCount) {
 
         @Override
         public boolean equals(byte @Nullable [] left, byte @Nullable [] right) {
-            return (left == null || right == null) ? Arrays.equals(left, right) : Arrays.equals(left, 0, getKeyEnd(left), right, 0, getKeyEnd(right));
+            return (left == null || right == null)
+                    ? Arrays.equals(left, right)
+                    : Arrays.equals(left, 0, getKeyEnd(left), right, 0, getKeyEnd(right));
         }
     };
 

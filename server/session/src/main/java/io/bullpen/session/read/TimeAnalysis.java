@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -53,6 +54,15 @@ public final class TimeAnalysis {
                 || plan.listNodes(FilterNode.class).stream()
                         .map(TimeAnalysis::boundPredicateTimes)
                         .anyMatch(times -> !times.isEmpty() && !times.equals(TimeRange.ALL));
+    }
+
+    /** Returns the value of result column {@code index} minus the event time of its row, if that is the same in every row. */
+    public static OptionalLong findColumnOffset(LogicalPlan plan, int index) {
+        Expression value = plan.root().columns().get(index).expression();
+        TimeRange offset = value.type().kind() == TypeKind.TIMESTAMP
+                ? boundOffset(value, plan.root().input(), TimeRange.ALL)
+                : TimeRange.ALL;
+        return offset.firstNanos() == offset.lastNanos() ? OptionalLong.of(offset.firstNanos()) : OptionalLong.empty();
     }
 
     private static TimeRange boundPredicateTimes(FilterNode filter) {

@@ -1,0 +1,2 @@
+/** The load of {@code scripts/measure-serving subscribers}. */
+package io.bullpen.benchmark.subscribers;
