@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param marks where reading can begin with a known watermark
  * @param legacyBounds the arrival bounds of format version 2, which the constructor moves to {@code boundsByPartition}
  * @param lastReadPositions by partition, how far removed dataflows have read, which reveals a later truncation
- * @param completeNanos a time above the rows that had expired before a dataflow began at {@code 'earliest'}. No mark is
+ * @param completeNanos a time above the rows that had expired before a dataflow began at {@code 'earliest'} or in a gap. No mark is
  *     known to precede all rows of an earlier time.
  */
 @Stored("StreamEntry")

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
@@ -15,7 +16,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.simulation.Simulator;
@@ -26,7 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -573,31 +574,32 @@ class CompleteAnswersTest extends SessionFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"3000, 3000, true", "65, 65, false", "100, 55, false"})
-    void returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt(
-            int eventSeconds, int logSeconds, boolean isAccepted) throws InterruptedException {
+    @CsvSource({"3000, 3000", "65, 65", "100, 55", "30, 30"})
+    void refusesARangeAfterAFutureRecordThatTheLeaderDoesNotBound(int eventSeconds, int logSeconds) {
         String range = appendTradesAroundAFutureRecord(eventSeconds, logSeconds);
 
-        if (isAccepted) {
-            assertThat(queryRows(range)).containsExactly("55");
-        } else {
-            assertThatThrownBy(() -> queryRows(range)).hasMessageContaining("no arrival bound");
-        }
+        assertThatThrownBy(() -> queryRows(range)).hasMessageContaining("no arrival bound");
     }
 
     @Test
-    @ExpectedFailure(bug = "N213", message = "rows after the outage")
     void keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue() throws InterruptedException {
+        var bound =
+                new ArrivalBound(0, new OffsetRange(0, 3), TimeUnit.MILLISECONDS.toNanos(Simulator.START_EPOCH_MILLIS));
+        control.getRecentOffsets()
+                .setBoundRecorder(table ->
+                        control.recordChanges(_ -> List.of(new CatalogChange.AddArrivalBounds(table, List.of(bound)))));
         String range = appendTradesAroundAFutureRecord(3000, 3000);
         List<String> expectedRows = queryRows(range);
         simulator.runFor(3_000_000);
 
-        assertThat(queryRows(range)).as("rows after the outage").isEqualTo(expectedRows);
+        assertThat(queryRows(range))
+                .as("rows after the outage")
+                .isEqualTo(expectedRows)
+                .containsExactly("55");
     }
 
-    /** Returns a statement that selects the trade after the future record. The leader's search for such records is active. */
+    /** Returns a statement that selects the trade after the future record. */
     private String appendTradesAroundAFutureRecord(int eventSeconds, int logSeconds) {
-        control.workerClockNanos = OptionalLong.of(toNanos(0));
         topics.useCreateTime("trades");
         long nowMillis = Simulator.START_EPOCH_MILLIS;
         ByteSlice trade = ByteSlice.ofUtf8("{\"symbol\":\"A\",\"ts\":%d}".formatted(nowMillis + eventSeconds * 1000L));

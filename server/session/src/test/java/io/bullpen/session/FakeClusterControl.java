@@ -11,7 +11,6 @@ import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -23,7 +22,6 @@ final class FakeClusterControl implements ClusterControl {
     volatile Catalog unreadCatalog = Catalog.EMPTY;
 
     volatile ClusterStatus status = new ClusterStatus(List.of());
-    volatile OptionalLong workerClockNanos = OptionalLong.empty();
     final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
@@ -94,10 +92,5 @@ final class FakeClusterControl implements ClusterControl {
         Catalog updated = catalog.apply(changes);
         catalog = updated;
         return updated;
-    }
-
-    @Override
-    public OptionalLong findWorkerClockNanos() {
-        return workerClockNanos;
     }
 }

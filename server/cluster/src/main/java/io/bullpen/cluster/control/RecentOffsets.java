@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +30,16 @@ public final class RecentOffsets {
 
     private final Map<InputKey, List<ReplayMark>> marksByInput = new HashMap<>();
     private final Map<String, List<Sample>> samplesByTopicId = new HashMap<>();
+    private volatile Function<String, CompletableFuture<?>> boundRecorder = _ -> CompletableFuture.allOf();
+
+    public void setBoundRecorder(Function<String, CompletableFuture<?>> recorder) {
+        boundRecorder = recorder;
+    }
+
+    /** Completes when the leader has tried to record the arrival bounds that it had deferred for stream {@code table}. */
+    public CompletableFuture<?> recordDeferredBounds(String table) {
+        return boundRecorder.apply(table);
+    }
 
     /** Adds the mark of a dataflow's latest checkpoint in stream {@code table}. */
     public synchronized void addMark(String table, ReplayMark mark) {

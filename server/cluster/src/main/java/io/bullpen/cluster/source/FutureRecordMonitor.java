@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -68,6 +69,19 @@ public final class FutureRecordMonitor {
     }
 
     public void start() {
+        control.getRecentOffsets().setBoundRecorder(table -> {
+            var request = new CompletableFuture<Void>();
+            term.execute(() -> {
+                StreamMonitor monitor = monitorsByTable.get(table);
+                if (monitor != null && monitor.search.hasDeferredRecords() && !monitor.hasReaders()) {
+                    monitor.requests.add(request);
+                } else {
+                    request.complete(null);
+                }
+            });
+            return request;
+        });
+        term.addCloseAction(() -> control.getRecentOffsets().setBoundRecorder(_ -> CompletableFuture.allOf()));
         term.repeatForEach(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
                 () -> {
@@ -89,9 +103,14 @@ public final class FutureRecordMonitor {
         private final StreamEntry stream;
         private final String table;
         private final FutureRecordSearch search;
+        private final LeadExpiry leadExpiry = new LeadExpiry(control, log, term);
         private final NavigableMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
         private final List<ClockLead> pendingLeads = new ArrayList<>();
         private final Map<Integer, Long> lastLeadMillisByPartition = new HashMap<>();
+
+        /** The statements that wait for the bounds of all future records. */
+        private final List<CompletableFuture<Void>> requests = new ArrayList<>();
+
         private long nextSlowPollMillis = Long.MIN_VALUE;
 
         StreamMonitor(StreamEntry stream) {
@@ -111,20 +130,34 @@ public final class FutureRecordMonitor {
         /** While readers run, an observation waits for the next poll: one that keeps up requests a bound that can extend the last. */
         CompletableFuture<?> checkStream() {
             boolean slowPoll = term.getElapsedMillis() >= nextSlowPollMillis;
-            if (stream.table().maxFutureSkewNanos() == null
-                    || control.findWorkerClockNanos().isEmpty()
-                    || (hasReaders() && !slowPoll)) {
+            if (stream.table().maxFutureSkewNanos() == null || (hasReaders() && !slowPoll)) {
                 return CompletableFuture.allOf();
             }
             if (slowPoll) {
                 nextSlowPollMillis = term.getElapsedMillis() + SLOW_POLL_MILLIS;
             }
-            return hasReaders()
-                    ? recordPending().thenComposeAsync(_ -> observeRecords(slowPoll), term)
-                    : observeRecords(slowPoll).thenComposeAsync(_ -> recordPending(), term);
+            List<CompletableFuture<Void>> answered = List.copyOf(requests);
+            requests.clear();
+            boolean includesBounds = (slowPoll || !answered.isEmpty()) && hasSecondClock();
+            Supplier<CompletableFuture<Void>> observe = () -> observeRecords(includesBounds, !answered.isEmpty());
+            return (hasReaders()
+                            ? recordPending().thenComposeAsync(_ -> observe.get(), term)
+                            : observe.get().thenComposeAsync(_ -> recordPending(), term))
+                    .whenComplete((_, _) -> answered.forEach(request -> request.complete(null)))
+                    .thenComposeAsync(
+                            _ -> slowPoll && isCurrent(control.getCatalog())
+                                    ? CompletableFuture.allOf(leadExpiry.endUnusedLeads(
+                                            control.getCatalog().getStream(table)))
+                                    : CompletableFuture.allOf(),
+                            term);
         }
 
-        private CompletableFuture<Void> observeRecords(boolean includesBounds) {
+        /** One clock may be slow, so it rejects no record. A lead that it causes only delays results until a reader lowers it. */
+        private boolean hasSecondClock() {
+            return control.findWorkerClockNanos().isPresent();
+        }
+
+        private CompletableFuture<Void> observeRecords(boolean includesBounds, boolean includesDeferred) {
             Catalog catalog = control.getCatalog();
             if (!isCurrent(catalog)) {
                 return CompletableFuture.allOf();
@@ -139,16 +172,19 @@ public final class FutureRecordMonitor {
                     .thenAcceptAsync(found -> found.forEach(leads -> addLeads(catalog, leads)), term)
                     .exceptionally(_ -> null)
                     .thenComposeAsync(
-                            _ -> includesBounds ? observeUnbounded(catalog) : CompletableFuture.allOf(), term);
+                            _ -> includesBounds
+                                    ? observeUnbounded(catalog, includesDeferred)
+                                    : CompletableFuture.allOf(),
+                            term);
         }
 
-        /** A record that gets no arrival bound for lack of capacity needs a lead instead. Readers see what was too much to fetch. */
+        /** A record that gets no arrival bound for lack of capacity or of a clock needs a lead instead. Readers see what was too much to fetch. */
         private void addLeads(Catalog catalog, FutureRecordSearch.Leads found) {
             int partition = found.partition();
             var policy = new LeadPolicy(catalog.getStream(table), partition);
             Stream.of(
                             found.withinSkew(),
-                            hasCapacity(catalog, partition, 4) ? null : found.beyondSkew(),
+                            hasSecondClock() && hasCapacity(catalog, partition, 4) ? null : found.beyondSkew(),
                             hasReaders() ? null : found.unfetched())
                     .filter(Objects::nonNull)
                     .forEachOrdered(observed -> {
@@ -163,8 +199,8 @@ public final class FutureRecordMonitor {
         }
 
         /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
-        private CompletableFuture<Void> observeUnbounded(Catalog catalog) {
-            return search.findUnboundedOffsets(partition -> hasCapacity(catalog, partition, 4))
+        private CompletableFuture<Void> observeUnbounded(Catalog catalog, boolean includesDeferred) {
+            return search.findUnboundedOffsets(partition -> hasCapacity(catalog, partition, 4), includesDeferred)
                     .thenCompose(found -> found.isEmpty()
                             ? CompletableFuture.allOf()
                             : log.listAvailableOffsets(stream.table().topic())

@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the records of one stream whose log timestamps are in the future. The timestamp index returns only the first of a partition,
  * so the unread records from there on are fetched. Calls must not overlap.
  */
-public final class FutureRecordSearch {
+final class FutureRecordSearch {
     /** A record that the index does not return is reported this long before it comes within the skew, so that bounds are few. */
-    public static final int LOOKAHEAD_MILLIS = 10_000;
+    private static final int LOOKAHEAD_MILLIS = 10_000;
 
     private static final int FETCH_BYTES = 4 << 20;
 
@@ -101,7 +101,7 @@ public final class FutureRecordSearch {
     }
 
     /** Returns, by partition, the last offset that needs an arrival bound now. Must follow {@link #findLeads}. */
-    CompletableFuture<Map<Integer, Long>> findUnboundedOffsets(IntPredicate usesScan) {
+    CompletableFuture<Map<Integer, Long>> findUnboundedOffsets(IntPredicate usesScan, boolean includesDeferred) {
         long limitMillis = NANOSECONDS.toMillis(addSaturated(clockNanos.getAsLong(), skewNanos));
         return log.findAvailableOffsets(topic, limitMillis + 1)
                 .thenApply(FutureRecordSearch::selectMatches)
@@ -109,7 +109,13 @@ public final class FutureRecordSearch {
                         ? CompletableFuture.completedFuture(first)
                         : log.findAvailableOffsets(topic, limitMillis + LOOKAHEAD_MILLIS)
                                 .thenApply(second -> Stream.of(
-                                                first, selectMatches(second), listDueOffsets(limitMillis, usesScan))
+                                                first,
+                                                selectMatches(second),
+                                                listDueOffsets(
+                                                        includesDeferred
+                                                                ? Long.MAX_VALUE
+                                                                : limitMillis + LOOKAHEAD_MILLIS,
+                                                        usesScan))
                                         .flatMap(offsets -> offsets.entrySet().stream())
                                         .collect(Collectors.toMap(
                                                 Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new))));
@@ -169,6 +175,10 @@ public final class FutureRecordSearch {
                 .whenComplete((_, _) -> reader.close());
     }
 
+    boolean hasDeferredRecords() {
+        return scansByPartition.values().stream().anyMatch(scanned -> scanned.lastFutureOffset() >= 0);
+    }
+
     /** Forgets the records that need no bound, which lie below the {@code endOffsets} of their partitions. */
     void skipBoundedRecords(IntToLongFunction endOffsets) {
         scansByPartition.replaceAll(
@@ -177,10 +187,11 @@ public final class FutureRecordSearch {
                         : scanned);
     }
 
-    private Map<Integer, Long> listDueOffsets(long limitMillis, IntPredicate usesScan) {
+    private Map<Integer, Long> listDueOffsets(long maxMillis, IntPredicate usesScan) {
         return scansByPartition.entrySet().stream()
                 .filter(scan -> usesScan.test(scan.getKey())
-                        && scan.getValue().minFutureMillis() <= limitMillis + LOOKAHEAD_MILLIS)
+                        && scan.getValue().lastFutureOffset() >= 0
+                        && scan.getValue().minFutureMillis() <= maxMillis)
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, scan -> scan.getValue().lastFutureOffset()));
     }

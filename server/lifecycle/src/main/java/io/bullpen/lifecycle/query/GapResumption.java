@@ -12,6 +12,7 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -249,6 +250,13 @@ public final class GapResumption {
             Optional.ofNullable(start.replacement()).ifPresent(changes::add);
         }
         changes.addAll(gaps);
+        if (queries.stream().anyMatch(GapResumption::isStateless)) {
+            // A successor then begins within the gap, so its marks do not prove that a later query is complete.
+            for (SourceGap gap : gaps) {
+                StreamEntry stream = latest.apply(changes).getStream(gap.table());
+                changes.add(stream.withCompleteNanos(Math.max(stream.completeNanos(), gap.endNanos())));
+            }
+        }
         ToLongFunction<QueryEntry> findStartNanos = query -> isStateless(query)
                 ? Math.max(findEarliestCutNanos(), findMinStartNanos(query))
                 : Math.max(gaps.getFirst().endNanos(), findMinStartNanos(query));

@@ -3,7 +3,6 @@ package io.bullpen.session.read;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.cluster.source.FutureRecordSearch;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -23,10 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -49,7 +46,6 @@ final class PreviewSource implements AutoCloseable {
     private final boolean requiresAllRecords;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
-    private long futureLimitNanos = Long.MAX_VALUE;
     private int emptyFetchCount;
     private boolean hasAwaitedRegistry;
     /** After a failed lookup, a schema is requested only for a record that holds back the watermark. */
@@ -86,13 +82,6 @@ final class PreviewSource implements AutoCloseable {
             reader.requireAllRecords();
         }
         skipFinalPartitions();
-    }
-
-    /** Declares that the leader will bound the records that are dated too far in the future to need a bound yet. */
-    void expectArrivalBounds() {
-        long skewNanos = Objects.requireNonNullElse(input.table().maxFutureSkewNanos(), Long.MAX_VALUE);
-        futureLimitNanos = addSaturated(
-                input.nowNanos() + TimeUnit.MILLISECONDS.toNanos(FutureRecordSearch.LOOKAHEAD_MILLIS), skewNanos);
     }
 
     PendingRows getRows() {
@@ -191,7 +180,7 @@ final class PreviewSource implements AutoCloseable {
                 if (kind == RecordClassifier.Kind.ROW) {
                     addRows(partition, record);
                 }
-            } else if (outcome == RecordClassifier.Kind.UNDECIDED && !exceedsFutureLimit(record)) {
+            } else if (outcome == RecordClassifier.Kind.UNDECIDED) {
                 requireFinalBefore(partition, record.getOffset());
             }
         }
@@ -258,18 +247,12 @@ final class PreviewSource implements AutoCloseable {
         return !reader.isFinished();
     }
 
-    /** The leader finds a future record by its log timestamp, and the bound rejects it by its event time. */
-    private boolean exceedsFutureLimit(RecordCursor record) {
-        return Math.min(classifier.getTimeNanos(), TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis()))
-                > futureLimitNanos;
-    }
-
     /** A reader may still accept the future record at {@code undecidedOffset}, which would make its successors late. */
     private void requireFinalBefore(int partition, long undecidedOffset) {
         if (times.hasEnd() && watermarks[partition].getNanos() <= times.lastNanos()) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the result is not final: the record of \"%s\" at offset %d of partition %d is dated in the future, and has no arrival bound yet; try again"
+                    "the result is not final: the record of \"%s\" at offset %d of partition %d is dated in the future, and has no arrival bound or clock lead yet; try again"
                             .formatted(input.table().name(), undecidedOffset, partition));
         }
     }

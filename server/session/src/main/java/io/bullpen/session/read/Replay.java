@@ -34,6 +34,9 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -41,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs plans over the past event times that their predicates select, with the input that a standing query has for those times. */
 public final class Replay {
+    private static final int BOUND_TIMEOUT_SECONDS = 5;
+
     private final ClusterControl control;
     private final LogService log;
     private final Namespace namespace;
@@ -220,8 +225,18 @@ public final class Replay {
 
     private PreviewInput describeInput(StreamTable table) throws InterruptedException {
         Topic topic = Topic.describeTopic(log, table.topic());
+        awaitDeferredBounds(table);
         // A catalog that is read after the end offsets has the advances below them.
         return new PreviewInput(topic, table, control.getCatalog(), nowNanos);
+    }
+
+    /** A future record is rejected only once it has a bound. If none is recorded in time, a range behind that record fails. */
+    private void awaitDeferredBounds(StreamTable table) throws InterruptedException {
+        try {
+            control.getRecentOffsets().recordDeferredBounds(table.name()).get(BOUND_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // The scan shows whether the range depends on such a record.
+        }
     }
 
     private static List<SourcePoint> listOriginPoints(PreviewInput input, @Nullable QueryEntry origin) {
@@ -245,12 +260,7 @@ public final class Replay {
                         point.offset(),
                         input.topic().offsets().get(point.partition()).end()))
                 .toList();
-        var source = new PreviewSource(input, ranges, points, times, /* requiresAllRecords= */ true);
-        // The leader searches for future records only while it knows another node's clock.
-        if (control.findWorkerClockNanos().isPresent()) {
-            source.expectArrivalBounds();
-        }
-        return source;
+        return new PreviewSource(input, ranges, points, times, /* requiresAllRecords= */ true);
     }
 
     private NavigableSet<Long> getLateRecords(String stream) {

@@ -108,12 +108,30 @@ class ClockLeadTest extends ClusterFixture {
         runFeed(3000);
         runMixedFeed(leadMillis, 10_000);
         runFeed(40_000);
+        assertThat(listLeads()).noneMatch(ClockLead::isOpen);
 
         execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
         runFeed(5000);
 
         assertOutputIsCurrent("totals");
         assertThat(listLeads()).hasSizeLessThan(10);
+        assertAllRecordsAreAccepted("totals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 70_000})
+    void makesNoRecordLateIfTheLeaderHasHeardFromNoOtherNode(int leadMillis) {
+        startCluster("off");
+        runFeed(5000);
+        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
+        cluster.restartNode("coordinator");
+        runFeed(30_000);
+        appendEarlyEvent(leadMillis);
+        runFeed(80_000);
+
+        cluster.restartNode("worker");
+        runFeed(20_000);
+
         assertAllRecordsAreAccepted("totals");
     }
 

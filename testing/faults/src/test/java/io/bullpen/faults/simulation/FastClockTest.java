@@ -472,6 +472,25 @@ class FastClockTest extends ClusterFixture {
     }
 
     @Test
+    void recordsADeferredBoundForAStatement() {
+        startClusterWithoutQuery("off");
+        for (int round = 0; round < 2; round++) {
+            appendFastEvent(FIFTY_MINUTES);
+            runFeed(3000);
+        }
+        assertThat(getCatalog().getStream("events").arrivalBounds()).hasSize(1);
+
+        simulator.awaitResult(
+                cluster.findLeader().orElseThrow().getRecentOffsets().recordDeferredBounds("events"));
+
+        assertThat(getCatalog().getStream("events").arrivalBounds())
+                .hasSize(2)
+                .last()
+                .matches(bound -> bound.offsets().end()
+                        == log.listOffsets("events").getFirst().end());
+    }
+
+    @Test
     void boundsAFutureRecordThatFollowsOneWithALaterTimestamp() {
         startClusterWithoutQuery("off");
         appendFastEvent(FIFTY_MINUTES);
