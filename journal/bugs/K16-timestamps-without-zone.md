@@ -18,3 +18,6 @@ Cost: a node program's own parser for type 1114 is no longer called. On a cluste
 
 **Open.** JDBC in a UTC JVM applies the `Calendar` that a program passes to `getTimestamp`, as it does with PostgreSQL. Its messages equal those of a program that reads `LocalDateTime`, which the manual of 0.2.0
 recommends and which `timestamptz` would break.
+
+**Failed attempt.** `timestamptz` for every client that names a zone, UTC included, made `returnsTheSameInstantToAClientOutsideUtc` pass. But `getObject(LocalDateTime.class)` then threw "Cannot convert the column of
+type TIMESTAMPTZ" in a UTC JVM, and a test of inferred types failed. That breaks plain use for a call that asks for the shift, so it was undone.

@@ -1,7 +1,7 @@
 # N170: Fencing beside a topic that denies access erases an abort
 
 - State: fixed
-- Test: `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator`
+- Test: `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator`, `completesASplitTransactionInADeniedTopicAfterTheRepairOfAnotherTopic`
 - Found by: reading the code
 
 **Symptom.** An aborted transaction hangs in a topic that denies `DESCRIBE`, `READ` or `WRITE` during the fencing. On a real broker, with both transaction versions, the next fencing
@@ -14,5 +14,7 @@ If the transaction may be split, it reports the topic as in [K6](K6-split-transa
 
 **Cost.** That failure also occurs if the transaction was whole, when an abort after a change of the transaction coordinator, or of a writer's first transaction, meets a denial.
 
-**Not covered.** By the code, a report is lost if the fencer has repaired other topics, the leader fails before the activation, and the access returns before the next fencing.
+**After a repair of other topics**, a second fencing with access reported nothing and left the denied topic without its committed row: 6 of 6 cases on a real broker. It took the epoch of the first repair's
+copies for that of the split transaction. Each partition now gets its aborted batches of the latest epoch that any partition has committed.
+
 [N170a](N170a-denied-topic-stays-blocked.md) is open.

@@ -1,7 +1,7 @@
 # N221: A new query omits retained rows while a truncation has failed another dataflow of its stream
 
 - State: fixed
-- Test: `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation`
+- Test: `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation`, `UnnoticedTruncationTest`
 - Found by: the independent test of the core
 
 **Symptom.** A truncation of `a` had failed a union of `a` and `b`. A new query of `a` alone, with a `'start'` time, had 200 of 300 rows and no error.
@@ -12,4 +12,5 @@
 
 **Cost.** One probe for each of those dataflows in such a statement.
 
-**Not covered.** A statement in the moment before a running reader notices the truncation, and one after the failed query was dropped while a dataflow that had read less remains. Neither was reproduced.
+**Two further cases** were then reproduced in the simulation. Before a running reader has noticed the truncation, a new dataflow now probes its positions from the position topic, and is refused.
+After a query was dropped while a dataflow that had read less remains, the statement probes the removed one's positions and deletes the marks. It keeps the other history, which that dataflow may have used.

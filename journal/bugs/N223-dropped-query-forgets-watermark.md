@@ -1,7 +1,7 @@
 # N223: After the last query is dropped and retention passes, a new query publishes late records
 
-- State: partly fixed
-- Test: `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`; expected failure `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop`
+- State: fixed
+- Test: `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`, `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop`, `WaitingSideOutputTest.endsThePassWithTheLastQuery`, `CatalogCompactionTest.thinsTheMarksForThoseOfARemovedDataflow`
 - Found by: the independent test of the core
 
 **Symptom.** Ten records were both in the late topic and in the results of a later `'earliest'` query, once the record that had made them late had expired.
@@ -13,7 +13,7 @@
 Such a mark could lie between two of a running dataflow, and hide that it had read across the first retained offset. `StartPoints` now considers all earlier marks
 (`excludesARecordThatWasLateForTheSuccessorOfADroppedQuery`).
 
-**Cost.** Up to two marks for each removed dataflow, until retention passes them.
+A record that still waited for the watermark at the drop lies above the last checkpoint. Each read position now has its watermark, and is committed with the side outputs. It becomes a third mark,
+also for a side-output pass. That mark has no counts, so `audit` omits it. A stream that has its 1,100 marks thins them to make room.
 
-**Open.** A record that still waited for the watermark at the drop lies above the last checkpoint, and no position stores the watermark that it gave. A fix needs that watermark in the position topic,
-and was not attempted. A stream that already has its limit of 1,100 marks gets no final ones either.
+**Cost.** Up to three marks for each removed dataflow, until retention passes them. Positions of earlier releases have no watermark.

@@ -184,6 +184,27 @@ class CatalogCompactionTest extends ClusterFixture {
                 .anyMatch(timeNanos -> timeNanos > 1 && timeNanos < 100);
     }
 
+    @Test
+    void thinsTheMarksForThoseOfARemovedDataflow() {
+        startCluster("off");
+        int dataflowId = getProgress("totals").entry().dataflowId();
+        List<SourcePoint> points = List.of(new SourcePoint(0, 0, 0), new SourcePoint(1, 0, 0));
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> IntStream.rangeClosed(1, 1100)
+                        .<CatalogChange>mapToObj(index -> new CatalogChange.AddMark(
+                                "events", new ReplayMark(dataflowId + 1, index, points), List.of(-1L, -1L)))
+                        .toList()));
+        runFeed(3000);
+
+        execute("DROP QUERY totals");
+        simulator.runFor(5000);
+
+        assertThat(getCatalog().getStream("events").marks())
+                .hasSize(1100)
+                .anyMatch(mark -> mark.dataflowId() == dataflowId && !mark.hasCounts());
+    }
+
     private CompletableFuture<Catalog> recordChange(CatalogChange change) {
         return cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(change));
     }

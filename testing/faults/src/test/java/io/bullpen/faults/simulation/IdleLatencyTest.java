@@ -106,6 +106,19 @@ class IdleLatencyTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    /** Some transaction is always open, and hides the end of the partition. */
+    @Test
+    void limitsNoThroughputOfATransactionalProducer() {
+        startClusterWithoutQuery("2 s");
+        execute("CREATE QUERY counts AS " + formatCounts(1));
+        runFeed(2000);
+
+        assertLatencyIsBounded("counts", 15_000, 500, durationMillis -> {
+            log.appendTransaction(new LogPartition("events", 0), ByteSlice.ofUtf8("aborted"), 500, false);
+            runDenseFeed(durationMillis);
+        });
+    }
+
     @Test
     void limitsNoThroughputOfAJoinedStream() {
         startClusterWithoutQuery("2 s");
@@ -284,11 +297,15 @@ class IdleLatencyTest extends ClusterFixture {
     }
 
     private void assertLatencyIsBounded(String query, int durationMillis, IntConsumer feed) {
+        assertLatencyIsBounded(query, durationMillis, 0, feed);
+    }
+
+    private void assertLatencyIsBounded(String query, int durationMillis, int feedDelayMillis, IntConsumer feed) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
             feed.accept(100);
             assertThat(measureLatencyMillis(query))
                     .as("the latency after %d ms", elapsedMillis)
-                    .isLessThan(MAX_LATENCY_MILLIS);
+                    .isLessThan(MAX_LATENCY_MILLIS + feedDelayMillis);
         }
     }
 

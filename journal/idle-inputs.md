@@ -1,0 +1,71 @@
+# What an idle input follows
+
+## Problem
+
+With `'idle-timeout'`, an advance is recorded in the catalog before it takes effect. Three scripts on real processes showed that the choice of its target was wrong.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 1,000,000 trades/s on 8 partitions and 2 tasks; a ninth falls silent; timeout 2 s | lag 18 s after 30 s, and growing | 0.9 to 1.0 s, as before the silence |
+| A join with a stream whose last record is an hour old | no row in 60 s | rows as soon as the join's interval has passed |
+| A late and a rejected record behind 1,000,000 rows that wait for a silent partition | not committed in 30 s | committed |
+
+The first was measured once on eight cores that ran nothing else, and the others on a shared machine.
+
+## Throughput
+
+A reader stops two steps above the table watermark, and the idle partition was raised to the readers' watermarks once a second. So each second admitted two steps.
+
+| Option | Outcome |
+| --- | --- |
+| Advance more often | Rejected by argument: 8 transactions a second for 2,000,000 events/s on one task, and still a limit |
+| Readers fetch without bound while a partition is idle | Rejected by argument: gives up backpressure, and a backfill goes to disk |
+| Record once that the partition is idle, omit it from the minimum, and record a watermark when it returns | Not built. It adds no latency and needs no leader meanwhile. But finality would no longer follow from the recorded watermarks, on which the verifier, standbys, `TruncationGuard` and previews rest. It also runs through an outage of Kafka (K11). |
+| **Follow the watermark at the end of the log** | Chosen. `EndWatermarks` decodes the last 32 records of each partition that is not read to its end. No stored format changes. |
+
+The scan gives a lower bound, so a wrong guess delays output and makes no record late that a faster reader would have accepted.
+
+- An open transaction hides the last records, and a busy transactional producer always has one. The scan then keeps its range until it can read it.
+- Each advance holds all readers. Under overload that would cost throughput and gain nothing, so the next one waits until the readers have used half of the lead.
+- A partition became idle only one timeout after its reader reached the end. A backfill thus waited once for each partition that ends within it. Now the other partitions' backlog counts as evidence of the silence.
+
+## A silent stream
+
+The watermark rose by the time since the last advance. The age of the last record, and every outage, recovery and pause, stayed in it for good.
+
+- In a dataflow with an active stream, it follows that stream. The clock would pass a replay that is slower than real time, and make its records late.
+- Otherwise it is a function of the time since the last arrival, and not of earlier advances.
+
+| Origin of that time | Finding |
+| --- | --- |
+| Jump to the current time | Makes the rest of any paused replay late |
+| The least delay ever seen | A feed that has fallen ten minutes behind loses ten minutes at its next pause |
+| Each arrival | A late record moves the origin and leaves the stream further behind |
+| **The last arrival that raised the watermark; its Kafka timestamp if no leader saw it** | Chosen |
+
+The remaining risk is a replay with old `CreateTime` timestamps that is paused while a leader first sees it. Storing the origin in the catalog would narrow that to the creation of the table. It was not built.
+
+Advances of a silent stream were up to a minute apart, which delayed its last windows by as much. That backoff now begins only when no result can be pending.
+
+## Earlier faults
+
+Four things delayed the next advance beyond the timeout after a fault that no producer could notice.
+
+| Cause | Change |
+| --- | --- |
+| A recovery of the workers restarted the timeout | The highest offset that a reader has reached is kept |
+| An update that had waited for a recovery counted as slow, and paused the next for up to 15 s | Only the time under the hold counts, and only if two in a row are slow |
+| Listings a second apart dated the last record, and the end of the timeout | The readers' reports date it, and a listing follows the timeout at once |
+| A new or paused leader assumed an outage, and waited 12 s | Readers report since when their fetches have been answered without a gap |
+
+After an outage of Kafka, producers still get their time to reconnect (K11). The input is then not known to be silent.
+
+## Side outputs behind a backlog
+
+| Option | Outcome |
+| --- | --- |
+| A second cursor in the reader, which discards rows | Not built. Arrival bounds, truncation checks, holds and standbys would each need to know a second read position. |
+| **A side-output pass** | Chosen. It is a dataflow, so all of those apply. Only its trigger is new, and that it keeps the future offsets during the wait. |
+
+A reader that has stopped does not learn that its partition grows, so `WaitingBacklogs` lists the offsets. My first trigger needed a dataflow that commits nothing, and missed an input that advances
+slowly. The idle monitor at first took the pass's readers for the dataflow's, saw no backlog, and waited for one more timeout.
