@@ -98,13 +98,12 @@ final class SilentStreamClock {
                 .map(range -> new OffsetRange(Math.max(range.start(), range.end() - SCANNED_OFFSET_COUNT), range.end()))
                 .toList();
         TopicScanner.Visitor visitor = (_, record, kind, classifier) -> {
-            if (kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT) {
-                long latenessNanos = stream.table().latenessNanos();
-                long timeNanos = kind == RecordClassifier.Kind.ROW
-                        ? classifier.getTimeNanos()
-                        : addSaturated(classifier.getTimeNanos(), latenessNanos);
+            if ((kind == RecordClassifier.Kind.ROW || kind == RecordClassifier.Kind.HEARTBEAT)
+                    && record.hasTimestamp()) {
                 newest.addRecord(
-                        addSaturated(Math.min(timeNanos, classifier.getTimeCapNanos()), -latenessNanos),
+                        addSaturated(
+                                classifier.computeCappedNanos(kind),
+                                -stream.table().latenessNanos()),
                         record.getTimestampMillis());
             }
         };
@@ -123,7 +122,7 @@ final class SilentStreamClock {
         long timestampMillis;
 
         void addRecord(long recordWatermarkNanos, long recordMillis) {
-            if (recordMillis > 0 && recordMillis <= term.getEpochMillis() && recordWatermarkNanos >= watermarkNanos) {
+            if (recordMillis <= term.getEpochMillis() && recordWatermarkNanos >= watermarkNanos) {
                 watermarkNanos = recordWatermarkNanos;
                 timestampMillis = recordMillis;
             }

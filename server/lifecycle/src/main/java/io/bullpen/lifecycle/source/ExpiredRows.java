@@ -180,7 +180,7 @@ public record ExpiredRows(
             }
             if (kind == RecordClassifier.Kind.ROW && !first.rowNanosByPartition.containsKey(partition)) {
                 first.rowNanosByPartition.put(partition, classifier.getTimeNanos());
-                if (record.getTimestampMillis() > 0) {
+                if (record.hasTimestamp()) {
                     first.minTimestampMillis = Math.min(first.minTimestampMillis, record.getTimestampMillis());
                 }
             }

@@ -188,12 +188,12 @@ class CatalogCompactionTest extends ClusterFixture {
     void thinsTheMarksForThoseOfARemovedDataflow() {
         startCluster("off");
         int dataflowId = getProgress("totals").entry().dataflowId();
-        List<SourcePoint> points = List.of(new SourcePoint(0, 0, 0), new SourcePoint(1, 0, 0));
+        List<SourcePoint> points = List.of(new SourcePoint(0, 1, 0), new SourcePoint(1, 1, 0));
         simulator.awaitResult(cluster.findLeader()
                 .orElseThrow()
                 .recordChanges(_ -> IntStream.rangeClosed(1, 1100)
                         .<CatalogChange>mapToObj(index -> new CatalogChange.AddMark(
-                                "events", new ReplayMark(dataflowId + 1, index, points), List.of(-1L, -1L)))
+                                "events", new ReplayMark(dataflowId + 1, index, points), List.of(0L, 0L)))
                         .toList()));
         runFeed(3000);
 

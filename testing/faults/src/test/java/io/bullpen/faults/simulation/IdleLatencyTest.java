@@ -106,6 +106,21 @@ class IdleLatencyTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {700, 20_000})
+    void limitsNoThroughputOfAProducerWithAFastClock(int leadMillis) {
+        log.ensureTopic("events", 2);
+        log.useCreateTime("events");
+        startClusterWithoutQuery("2 s");
+        execute("CREATE QUERY counts AS " + formatCounts(1));
+        runFeed(2000);
+
+        assertLatencyIsBounded("counts", 15_000, durationMillis -> runDenseFeed(durationMillis, leadMillis));
+        appendEvent(1, 0);
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.late.events")).isZero();
+    }
+
     /** Some transaction is always open, and hides the end of the partition. */
     @Test
     void limitsNoThroughputOfATransactionalProducer() {
@@ -252,11 +267,17 @@ class IdleLatencyTest extends ClusterFixture {
         }
     }
 
-    /** Appends 20,000 events per second to partition 0 alone. */
     private void runDenseFeed(int durationMillis) {
+        runDenseFeed(durationMillis, 0);
+    }
+
+    /** Appends 20,000 events per second to partition 0 alone, from a clock that is {@code leadMillis} fast. */
+    private void runDenseFeed(int durationMillis, int leadMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+            long timeMillis = simulator.getEpochMillis() + leadMillis;
+            var value = ByteSlice.ofUtf8("{\"name\":\"k0\",\"event_time\":%d}".formatted(timeMillis));
             for (int row = 0; row < 200; row++) {
-                appendEvent(0, 0);
+                log.appendRecord(new LogPartition("events", 0), timeMillis, null, value, Map.of());
             }
             simulator.runFor(10);
         }
