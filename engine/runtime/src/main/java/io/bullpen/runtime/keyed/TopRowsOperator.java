@@ -1,5 +1,7 @@
 package io.bullpen.runtime.keyed;
 
+import static io.bullpen.runtime.keyed.RankedRows.NONE;
+
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.ColumnReference;
@@ -19,7 +21,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,11 +28,14 @@ import java.util.stream.Stream;
 /**
  * Runs {@link TopRows}. It appends candidates, and a compaction sorts them and keeps the best of each key and pane. The last of a
  * full set becomes the key's <em>threshold</em>, so most later rows cost one comparison and are never copied.
+ *
+ * <p>A row is <em>pending</em> until its pane ends, and then joins its key's list in {@link RankedRows}. A window's results are the
+ * start of that list. Later panes dominate the worse rows of earlier ones, and a row leaves when it has {@code limit} dominators. So a
+ * slide costs its new rows and its results, and a list of n panes in random order has about {@code limit * ln(n)} rows.
  */
 final class TopRowsOperator extends WholeKeyOperator {
     private static final int PANE = 1;
     private static final int FIRST_SORT_KEY = 2;
-    private static final int NO_THRESHOLD = -1;
 
     private final WindowGrid windows;
     private final TimeGrid panes;
@@ -48,7 +52,16 @@ final class TopRowsOperator extends WholeKeyOperator {
     private final BoundColumns storedColumns;
     private final IntArrayList candidates = new IntArrayList();
     private final IntArrayList ranks = new IntArrayList();
-    private final IntComparator rowOrder = this::compareRows;
+    private final IntComparator pendingOrder = (left, right) -> getPane(left) == getPane(right)
+            ? compareRows(left, right)
+            : Long.compare(getPane(left), getPane(right));
+
+    private RankedRows ranked = new RankedRows();
+
+    /** The pending rows are these, and all rows from {@code firstUnsortedRow}. */
+    private IntArrayList sortedPendingRows = new IntArrayList();
+
+    private int firstUnsortedRow;
 
     /** By key ID. It omits the keys that are newer than the last compaction. */
     private int[] thresholds = {};
@@ -100,8 +113,8 @@ final class TopRowsOperator extends WholeKeyOperator {
             long paneNanos = panes.getStartNanos(pane + 1) - paneStartNanos;
             long expiryNanos = panes.getStartNanos(windows.findLastEndIndex(pane));
             for (; row < rowCount && Long.compareUnsigned(times[row] - paneStartNanos, paneNanos) < 0; row++) {
-                int threshold = keyIds[row] < thresholds.length ? thresholds[keyIds[row]] : NO_THRESHOLD;
-                boolean isInAllWindows = threshold != NO_THRESHOLD
+                int threshold = keyIds[row] < thresholds.length ? thresholds[keyIds[row]] : NONE;
+                boolean isInAllWindows = threshold != NONE
                         && getPane(threshold) <= pane
                         && table.getWord(EXPIRY, threshold) == expiryNanos;
                 if (!isInAllWindows || !ranksAfter(sortValues, row, threshold)) {
@@ -120,42 +133,53 @@ final class TopRowsOperator extends WholeKeyOperator {
         }
     }
 
-    /** Returns the best rows of each key and pane, in the order of keys, panes and ranks. */
+    /** Lists each key's ranked rows, and then its pending ones. */
     @Override
     int[] listLiveRows() {
-        int[] rows = super.listLiveRows();
-        long openPane = panes.getIndex(emittedNanos);
-        for (int row : rows) {
-            // The ended panes of a CUMULATE period are in the same remaining windows as its open pane.
-            if (cumulative && getPane(row) < openPane) {
-                table.getVector(PANE).getWords()[row] = openPane;
+        sortPendingRows();
+        var rows = new IntArrayList(ranked.size() + sortedPendingRows.size());
+        for (int keyId = 0, next = 0; keyId < table.getKeys().size(); keyId++) {
+            for (int row = ranked.getBest(keyId); row != NONE; row = ranked.getWorse(row)) {
+                if (isLive(row)) {
+                    rows.add(row);
+                }
+            }
+            for (int end = findKeyEnd(keyId, next); next < end; next++) {
+                rows.add(sortedPendingRows.getInt(next));
             }
         }
-        IntArrays.mergeSort(rows, (left, right) -> {
-            int comparison = compareGroups(left, right);
-            return comparison != 0 ? comparison : compareRows(left, right);
-        });
-        int keptCount = 0;
-        for (int start = 0, end = 0; start < rows.length; start = end) {
-            end = findGroupEnd(rows, start);
-            System.arraycopy(rows, start, rows, keptCount, computeRanks(rows, start, end));
-            keptCount += ranks.size();
-        }
-        return Arrays.copyOf(rows, keptCount);
+        return rows.toIntArray();
     }
 
     @Override
     void retainRows(int[] rows) {
         super.retainRows(rows);
-        thresholds = new int[table.getKeys().size()];
-        Arrays.fill(thresholds, NO_THRESHOLD);
-        int[] retained = IntStream.range(0, rows.length).toArray();
-        for (int start = 0, end = 0; start < retained.length; start = end) {
-            end = findGroupEnd(retained, start);
-            int rowCount = computeRanks(retained, start, end);
-            if ((function == RankFunction.DENSE_RANK ? ranks.topInt() : rowCount) >= limit) {
-                thresholds[table.getKeyId(start)] = end - 1;
+        RankedRows previous = ranked;
+        ranked = new RankedRows();
+        ranked.reserveCapacity(table.getKeys().size(), rows.length);
+        sortedPendingRows = new IntArrayList();
+        firstUnsortedRow = rows.length;
+        for (int row = 0; row < rows.length; row++) {
+            int dominatorCount = previous.getDominatorCount(rows[row]);
+            if (dominatorCount == NONE) {
+                sortedPendingRows.add(row);
+            } else {
+                ranked.insertRow(table.getKeyId(row), ranked.getWorst(table.getKeyId(row)), row, dominatorCount);
             }
+        }
+        thresholds = new int[table.getKeys().size()];
+        for (int keyId = 0; keyId < thresholds.length; keyId++) {
+            thresholds[keyId] = NONE;
+            if (cumulative) {
+                listBestRows(keyId, emittedNanos);
+                updateThreshold(candidates.elements(), 0);
+            }
+        }
+        int[] pending = sortedPendingRows.elements();
+        for (int start = 0, end = 0; start < sortedPendingRows.size(); start = end) {
+            end = findGroupEnd(pending, start, sortedPendingRows.size());
+            computeRanks(pending, start, end);
+            updateThreshold(pending, start);
         }
     }
 
@@ -171,49 +195,145 @@ final class TopRowsOperator extends WholeKeyOperator {
         if (limitIndex == emittedIndex) {
             return;
         }
-        retainRows(listLiveRows());
-        for (int firstRow = 0, endRow = 0; firstRow < table.size(); firstRow = endRow) {
-            while (endRow < table.size() && table.getKeyId(endRow) == table.getKeyId(firstRow)) {
-                endRow++;
-            }
-            emitKey(firstRow, endRow, emittedIndex, limitIndex);
+        sortPendingRows();
+        if (table.size() > 2L * (ranked.size() + sortedPendingRows.size())) {
+            retainRows(listLiveRows());
         }
+        var remainingRows = new IntArrayList();
+        for (int keyId = 0, start = 0, end = 0; keyId < table.getKeys().size(); keyId++, start = end) {
+            end = findKeyEnd(keyId, start);
+            int next = emitKey(keyId, start, end, emittedIndex, limitIndex);
+            remainingRows.addElements(remainingRows.size(), sortedPendingRows.elements(), next, end - next);
+        }
+        sortedPendingRows = remainingRows;
     }
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + ((long) thresholds.length + candidates.elements().length) * Integer.BYTES;
+        return super.getRetainedBytes()
+                + ranked.getRetainedBytes()
+                + ((long) thresholds.length + candidates.elements().length + sortedPendingRows.elements().length) * Integer.BYTES;
     }
 
-    /** Ranks the best rows of the previous window with those that enter, unless one of the best has left. */
-    private void emitKey(int firstRow, int endRow, long emittedIndex, long limitIndex) {
-        candidates.clear();
-        int oldestRow = firstRow;
-        int nextRow = firstRow;
+    /** Keeps the best pending rows of each key and pane, in the order of keys, panes and ranks. */
+    private void sortPendingRows() {
+        int keyCount = table.getKeys().size();
+        ranked.reserveCapacity(keyCount, table.size());
+        int[] unsorted = IntStream.concat(sortedPendingRows.intStream(), IntStream.range(firstUnsortedRow, table.size()))
+                .filter(this::isLive)
+                .toArray();
+        int[] ends = new int[keyCount + 1];
+        for (int row : unsorted) {
+            ends[table.getKeyId(row) + 1]++;
+        }
+        for (int keyId = 0; keyId < keyCount; keyId++) {
+            ends[keyId + 1] += ends[keyId];
+        }
+        int[] rows = new int[unsorted.length];
+        for (int row : unsorted) {
+            rows[ends[table.getKeyId(row)]++] = row;
+        }
+        int keptCount = 0;
+        for (int keyId = 0, start = 0; keyId < keyCount; keyId++) {
+            IntArrays.quickSort(rows, start, ends[keyId], pendingOrder);
+            while (start < ends[keyId]) {
+                int end = findGroupEnd(rows, start, ends[keyId]);
+                System.arraycopy(rows, start, rows, keptCount, computeRanks(rows, start, end));
+                keptCount += ranks.size();
+                start = end;
+            }
+        }
+        sortedPendingRows = IntArrayList.wrap(rows, keptCount);
+        firstUnsortedRow = table.size();
+    }
+
+    /** Emits the windows of a key whose pending rows are at [start, end), and returns the index of the first that stays pending. */
+    private int emitKey(int keyId, int start, int end, long emittedIndex, long limitIndex) {
+        int[] pending = sortedPendingRows.elements();
+        int next = start;
         long endIndex = emittedIndex;
-        while (oldestRow < endRow && Math.max(endIndex, getPane(oldestRow)) < limitIndex) {
-            endIndex = Math.max(endIndex, getPane(oldestRow)) + 1;
-            for (; nextRow < endRow && getPane(nextRow) < endIndex; nextRow++) {
-                candidates.add(nextRow);
+        while (next < end || ranked.getBest(keyId) != NONE) {
+            endIndex = ranked.getBest(keyId) == NONE ? Math.max(endIndex, getPane(pending[next])) : endIndex;
+            if (endIndex++ >= limitIndex) {
+                break;
             }
-            if (getPane(oldestRow) != getPane(nextRow - 1)) {
-                IntArrays.quickSort(candidates.elements(), 0, candidates.size(), rowOrder);
+            while (next < end && getPane(pending[next]) < endIndex) {
+                next = rankPane(keyId, pending, next, findGroupEnd(pending, next, end));
             }
-            candidates.size(computeRanks(candidates.elements(), 0, candidates.size()));
-            long startNanos = panes.getStartNanos(windows.findStartIndex(endIndex));
-            long endNanos = panes.getStartNanos(endIndex);
-            int oldestResult = endRow;
-            for (int i = 0; i < candidates.size(); i++) {
-                output.addResult(
-                        candidates.getInt(i), startNanos, endNanos, ((i + 1L) << Integer.SIZE) | ranks.getInt(i));
-                oldestResult = Math.min(oldestResult, candidates.getInt(i));
+            emitWindow(keyId, panes.getStartNanos(windows.findStartIndex(endIndex)), panes.getStartNanos(endIndex));
+        }
+        return next;
+    }
+
+    /**
+     * Merges the sorted rows of a pane into the list, and returns {@code end}. It starts at the worst row, so each row that it passes
+     * gains a dominator.
+     */
+    private int rankPane(int keyId, int[] rows, int start, int end) {
+        int remainingCount = computeRanks(rows, start, end);
+        int row = ranked.getWorst(keyId);
+        while (remainingCount > 0) {
+            int newRow = rows[start + remainingCount - 1];
+            int newRank = ranks.getInt(remainingCount - 1);
+            if (row == NONE || compareRows(row, newRow) < 0) {
+                ranked.insertRow(keyId, row, newRow, newRank - 1);
+                remainingCount--;
+                continue;
             }
-            while (oldestRow < endRow && table.getWord(EXPIRY, oldestRow) <= endNanos) {
-                oldestRow++;
+            boolean peers = compareRows(row, newRow, peerKeyCount) == 0;
+            // Dense ranks count values, and those of different panes may be equal.
+            int dominatorCount = function == RankFunction.DENSE_RANK
+                    ? Math.max(ranked.getDominatorCount(row), peers ? newRank - 1 : newRank)
+                    : ranked.getDominatorCount(row) + (peers ? newRank - 1 : remainingCount);
+            if (dominatorCount < limit) {
+                ranked.setDominatorCount(row, dominatorCount);
+            } else {
+                ranked.removeRow(keyId, row);
             }
-            if (oldestResult < oldestRow) {
-                candidates.clear();
-                nextRow = oldestRow;
+            row = ranked.getBetter(row);
+        }
+        return end;
+    }
+
+    private void emitWindow(int keyId, long startNanos, long endNanos) {
+        listBestRows(keyId, endNanos - 1);
+        if (cumulative && !candidates.isEmpty()) {
+            // All rows of a period expire together, so those beyond the limit never return.
+            while (ranked.getWorst(keyId) != candidates.topInt()) {
+                ranked.removeRow(keyId, ranked.getWorst(keyId));
+            }
+            updateThreshold(candidates.elements(), 0);
+        }
+        for (int i = 0; i < candidates.size(); i++) {
+            int row = candidates.getInt(i);
+            output.addResult(row, startNanos, endNanos, ((i + 1L) << Integer.SIZE) | ranks.getInt(i));
+            if (table.getWord(EXPIRY, row) <= endNanos) {
+                ranked.removeRow(keyId, row);
+            }
+        }
+    }
+
+    /** Sets {@link #candidates} and {@link #ranks} to the rows within the limit, and removes those that expire by {@code timeNanos}. */
+    private void listBestRows(int keyId, long timeNanos) {
+        candidates.clear();
+        ranks.clear();
+        for (int row = ranked.getBest(keyId); row != NONE; row = ranked.getWorse(row)) {
+            if (table.getWord(EXPIRY, row) <= timeNanos) {
+                ranked.removeRow(keyId, row);
+            } else if (tryAddRank(candidates.isEmpty() ? NONE : candidates.topInt(), row)) {
+                candidates.add(row);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Makes the last of the rows from {@code start} that have {@link #ranks} the threshold of its key, if they are a full set. */
+    private void updateThreshold(int[] rows, int start) {
+        if (!ranks.isEmpty() && (function == RankFunction.DENSE_RANK ? ranks.topInt() : ranks.size()) >= limit) {
+            int keyId = table.getKeyId(rows[start]);
+            if (keyId < thresholds.length) {
+                thresholds[keyId] = rows[start + ranks.size() - 1];
             }
         }
     }
@@ -221,21 +341,39 @@ final class TopRowsOperator extends WholeKeyOperator {
     /** Replaces {@link #ranks} by those of the sorted rows from {@code start} that are within the limit, and returns their number. */
     private int computeRanks(int[] rows, int start, int end) {
         ranks.clear();
-        for (int i = start, rank = 1; i < end; i++) {
-            if (i > start && compareRows(rows[i - 1], rows[i], peerKeyCount) != 0) {
-                rank = function == RankFunction.DENSE_RANK ? rank + 1 : i - start + 1;
-            }
-            if (rank > limit) {
-                break;
-            }
-            ranks.add(rank);
+        int i = start;
+        while (i < end && tryAddRank(i == start ? NONE : rows[i - 1], rows[i])) {
+            i++;
         }
         return ranks.size();
     }
 
-    private int findGroupEnd(int[] rows, int start) {
+    /** Appends the rank of {@code row}, which follows {@code previousRow}, unless it exceeds the limit. */
+    private boolean tryAddRank(int previousRow, int row) {
+        int rank = ranks.size() + 1;
+        if (previousRow != NONE) {
+            if (compareRows(previousRow, row, peerKeyCount) == 0) {
+                rank = ranks.topInt();
+            } else if (function == RankFunction.DENSE_RANK) {
+                rank = ranks.topInt() + 1;
+            }
+        }
+        return rank <= limit && ranks.add(rank);
+    }
+
+    /** Returns the index after the rows of {@code keyId} in {@link #sortedPendingRows}, which begin at {@code start} if there are any. */
+    private int findKeyEnd(int keyId, int start) {
+        int end = start;
+        while (end < sortedPendingRows.size() && table.getKeyId(sortedPendingRows.getInt(end)) == keyId) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Returns the index after the rows from {@code start} that have one key and pane, or {@code maxEnd}. */
+    private int findGroupEnd(int[] rows, int start, int maxEnd) {
         int end = start + 1;
-        while (end < rows.length && compareGroups(rows[start], rows[end]) == 0) {
+        while (end < maxEnd && table.getKeyId(rows[start]) == table.getKeyId(rows[end]) && getPane(rows[start]) == getPane(rows[end])) {
             end++;
         }
         return end;
@@ -243,11 +381,6 @@ final class TopRowsOperator extends WholeKeyOperator {
 
     private long getPane(int row) {
         return table.getWord(PANE, row);
-    }
-
-    private int compareGroups(int left, int right) {
-        int comparison = Integer.compare(table.getKeyId(left), table.getKeyId(right));
-        return comparison != 0 ? comparison : Long.compare(getPane(left), getPane(right));
     }
 
     private int compareRows(int left, int right) {
