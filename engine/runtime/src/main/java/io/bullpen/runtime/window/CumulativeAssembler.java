@@ -1,6 +1,7 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
 
 /**
  * Assembles CUMULATE windows, and TUMBLE windows as the case with one pane per period. The oldest pane of a period
@@ -41,7 +42,7 @@ final class CumulativeAssembler implements WindowAssembler {
 
     private void mergePane(Pane pane, Pane total) {
         for (GroupBatch batch : pane.listBatches()) {
-            snapshots.markChanged(table.mergeGroups(batch, total), batch.size());
+            snapshots.markChanged(table.mergeGroups(AggregateTable.Scope.ALL, batch, total), batch.size());
         }
         table.removePane(pane);
     }

@@ -3,13 +3,13 @@ package io.bullpen.runtime.window;
 import io.bullpen.plan.expression.Window;
 
 /** Enumerates the HOP windows that have a pane. Every merge adds later panes to earlier ones, as ordered input requires. */
-abstract sealed class HopAssembler implements WindowAssembler permits MergingAssembler, TwoStackAssembler {
-    /** Two stacks need about this many merges for each group of a pane. */
+abstract sealed class HopAssembler implements WindowAssembler permits MergingAssembler, BlockAssembler {
+    /** Blocks need about this many merges for each group of a pane. */
     private static final int MAX_MERGED_OVERLAP = 6;
 
     final PaneTable table;
-    private final long panesPerWindow;
-    private final long panesPerSlide;
+    final long panesPerWindow;
+    final long panesPerSlide;
     private final long originIndex;
 
     HopAssembler(Window window, PaneTable table) {
@@ -22,7 +22,7 @@ abstract sealed class HopAssembler implements WindowAssembler permits MergingAss
     static HopAssembler create(Window window, PaneTable table) {
         return window.sizeNanos() / window.slideNanos() <= MAX_MERGED_OVERLAP
                 ? new MergingAssembler(window, table)
-                : new TwoStackAssembler(window, table);
+                : new BlockAssembler(window, table);
     }
 
     /** Emits the groups of the panes in [startIndex, endIndex). There is no earlier pane. */

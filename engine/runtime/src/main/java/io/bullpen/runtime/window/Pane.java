@@ -20,6 +20,7 @@ final class Pane {
     private final GroupIndex groups;
     private final LongConsumer sizeListener;
     private long reportedBytes;
+    private boolean changed;
 
     /** Creates a pane with the empty {@code groups}, which passes each change of its memory to {@code sizeListener}. */
     Pane(long index, AggregateTable aggregates, GroupIndex groups, LongConsumer sizeListener) {
@@ -31,6 +32,17 @@ final class Pane {
 
     long getIndex() {
         return index;
+    }
+
+    void markChanged() {
+        changed = true;
+    }
+
+    /** Returns false if no group has changed since the previous call. */
+    boolean takeChanged() {
+        boolean wasChanged = changed;
+        changed = false;
+        return wasChanged;
     }
 
     List<GroupBatch> listBatches() {

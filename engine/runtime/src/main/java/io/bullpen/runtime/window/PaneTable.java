@@ -105,10 +105,10 @@ final class PaneTable {
     }
 
     /** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */
-    int[] mergeGroups(GroupBatch sources, Pane target) {
+    int[] mergeGroups(AggregateTable.Scope scope, GroupBatch sources, Pane target) {
         int[] groups = new int[sources.size()];
         assignGroups(target, sources.getKeyIds(), GroupedRows.ofAllRows(groups, groups.length));
-        aggregates.mergeGroups(AggregateTable.Scope.ALL, sources.getGroups(), groups, groups.length);
+        aggregates.mergeGroups(scope, sources.getGroups(), groups, groups.length);
         return groups;
     }
 
@@ -130,12 +130,14 @@ final class PaneTable {
         return List.copyOf(panes.subMap(startIndex, endIndex).values());
     }
 
+    /** Returns a pane whose groups the caller may change. So does {@link #getOldestPane}. */
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
             pane = createDetachedPane(paneIndex);
             panes.put(paneIndex, pane);
         }
+        pane.markChanged();
         return pane;
     }
 

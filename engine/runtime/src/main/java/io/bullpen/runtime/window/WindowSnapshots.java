@@ -50,6 +50,7 @@ final class WindowSnapshots {
 
     void writeSnapshot(ByteWriter target, long emittedIndex) {
         Arrays.fill(changedGroups, true);
+        table.getPanes().forEach(Pane::markChanged);
         writeDelta(target, emittedIndex);
     }
 
@@ -59,7 +60,9 @@ final class WindowSnapshots {
         for (Pane pane : table.getPanes()) {
             target.writeVarint(pane.getIndex() - previousIndex);
             previousIndex = pane.getIndex();
-            pane.listBatches().forEach(batch -> writeChangedGroups(target, batch));
+            if (pane.takeChanged()) {
+ pane.listBatches().forEach(batch -> writeChangedGroups(target, batch));
+}
             target.writeVarint(0);
         }
         Arrays.fill(changedGroups, false);

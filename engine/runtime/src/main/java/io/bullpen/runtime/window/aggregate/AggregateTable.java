@@ -70,6 +70,10 @@ public final class AggregateTable {
         };
     }
 
+    public boolean hasValueSets() {
+        return accumulators.stream().anyMatch(shared -> shared.accumulator() instanceof ValueSetAccumulator);
+    }
+
     /** Returns true if the values of a group must be added in event order. */
     public boolean dependsOnOrder() {
         return dependsOnOrder;
