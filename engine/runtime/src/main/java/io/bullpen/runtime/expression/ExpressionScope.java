@@ -263,6 +263,9 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         if (column != null) {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
         }
+        if (BranchReader.supportsCall(call)) {
+            return new BranchReader(this, call, resultBuffer);
+        }
         ColumnReader general;
         if (shortcuts.contains(Shortcut.ESTIMATES) && EstimatedComparison.canDecide(call)) {
             EstimatedComparison estimated = new EstimatedComparison(this, call, resultBuffer);

@@ -9,10 +9,10 @@ import io.bullpen.data.Vector;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
-import java.util.Arrays;
 import java.util.stream.DoubleStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -155,50 +155,69 @@ final class ValueIntervals {
 
     /** One loop has all operations, because a method that loaded an operand would have to return vectors. */
     void combine(Operation operation, ValueIntervals other) {
-        Arrays.fill(lessRows, 0);
-        Arrays.fill(decidedRows, 0);
+        // The JIT compiler would repeat these loads and broadcasts in every iteration.
         DoubleVector unknown = DoubleVector.broadcast(DOUBLES, Double.NaN);
-        for (int i = 0; i < count; i += DOUBLES.length()) {
-            DoubleVector left = DoubleVector.fromArray(DOUBLES, centers, firstCenter + i)
-                    .viewAsIntegralLanes()
-                    .and(centerBits)
-                    .viewAsFloatingLanes()
-                    .mul(factor);
-            DoubleVector leftRadius = DoubleVector.fromArray(DOUBLES, radii, i)
-                    .mul(Math.abs(factor))
-                    .add(left.abs().mul(relativeError))
-                    .add(absoluteError);
-            leftRadius = unknown.blend(leftRadius, left.abs().add(leftRadius).lt(limit));
-            DoubleVector right = DoubleVector.fromArray(DOUBLES, other.centers, other.firstCenter + i)
-                    .viewAsIntegralLanes()
-                    .and(other.centerBits)
-                    .viewAsFloatingLanes()
-                    .mul(other.factor);
-            DoubleVector rightRadius = DoubleVector.fromArray(DOUBLES, other.radii, i)
-                    .mul(Math.abs(other.factor))
-                    .add(right.abs().mul(other.relativeError))
-                    .add(other.absoluteError);
-            rightRadius =
-                    unknown.blend(rightRadius, right.abs().add(rightRadius).lt(other.limit));
-            switch (operation) {
-                case COMPARE -> {
+        LongVector leftBits = LongVector.broadcast(LONGS, centerBits);
+        LongVector rightBits = LongVector.broadcast(LONGS, other.centerBits);
+        DoubleVector leftFactor = DoubleVector.broadcast(DOUBLES, factor);
+        DoubleVector rightFactor = DoubleVector.broadcast(DOUBLES, other.factor);
+        DoubleVector leftRelative = DoubleVector.broadcast(DOUBLES, relativeError);
+        DoubleVector rightRelative = DoubleVector.broadcast(DOUBLES, other.relativeError);
+        DoubleVector leftAbsolute = DoubleVector.broadcast(DOUBLES, absoluteError);
+        DoubleVector rightAbsolute = DoubleVector.broadcast(DOUBLES, other.absoluteError);
+        DoubleVector leftLimit = DoubleVector.broadcast(DOUBLES, limit);
+        DoubleVector rightLimit = DoubleVector.broadcast(DOUBLES, other.limit);
+        double[] leftCenters = centers;
+        double[] rightCenters = other.centers;
+        double[] leftRadii = radii;
+        double[] rightRadii = other.radii;
+        int leftStart = firstCenter;
+        int rightStart = other.firstCenter;
+        double[] resultCenters = ownCenters;
+        double[] resultRadii = ownRadii;
+        for (int word = 0, wordCount = RowMask.countWords(count); word < wordCount; word++) {
+            long decided = 0;
+            long less = 0;
+            for (int i = word * Long.SIZE; i < (word + 1) * Long.SIZE; i += DOUBLES.length()) {
+                DoubleVector left = DoubleVector.fromArray(DOUBLES, leftCenters, leftStart + i)
+                        .viewAsIntegralLanes()
+                        .and(leftBits)
+                        .viewAsFloatingLanes()
+                        .mul(leftFactor);
+                DoubleVector right = DoubleVector.fromArray(DOUBLES, rightCenters, rightStart + i)
+                        .viewAsIntegralLanes()
+                        .and(rightBits)
+                        .viewAsFloatingLanes()
+                        .mul(rightFactor);
+                DoubleVector leftRadius = left.abs().mul(leftRelative).add(leftAbsolute);
+                DoubleVector rightRadius = right.abs().mul(rightRelative).add(rightAbsolute);
+                if (leftRadii != ZEROS) {
+                    leftRadius = DoubleVector.fromArray(DOUBLES, leftRadii, i)
+                            .mul(leftFactor.abs())
+                            .add(leftRadius);
+                }
+                if (rightRadii != ZEROS) {
+                    rightRadius = DoubleVector.fromArray(DOUBLES, rightRadii, i)
+                            .mul(rightFactor.abs())
+                            .add(rightRadius);
+                }
+                VectorMask<Double> known = left.abs()
+                        .add(leftRadius)
+                        .lt(leftLimit)
+                        .and(right.abs().add(rightRadius).lt(rightLimit));
+                if (operation == Operation.COMPARE) {
                     // The factor covers the rounding errors of all radii. NaN fails the comparison.
                     DoubleVector radius = leftRadius.add(rightRadius).mul(1.01);
-                    decidedRows[i >> 6] |= radius.lt(left.sub(right).abs()).toLong() << i;
-                    lessRows[i >> 6] |= left.lt(right).toLong() << i;
+                    decided |= radius.lt(left.sub(right).abs()).and(known).toLong() << i;
+                    less |= left.lt(right).toLong() << i;
+                    continue;
                 }
-                case ADD -> {
-                    left.add(right).intoArray(ownCenters, i);
-                    leftRadius.add(rightRadius).intoArray(ownRadii, i);
+                if (operation == Operation.ADD) {
+                    left.add(right).intoArray(resultCenters, i);
+                    unknown.blend(leftRadius.add(rightRadius), known).intoArray(resultRadii, i);
+                    continue;
                 }
-                case MULTIPLY -> {
-                    left.mul(right).intoArray(ownCenters, i);
-                    leftRadius
-                            .mul(right.abs().add(rightRadius))
-                            .add(left.abs().mul(rightRadius))
-                            .intoArray(ownRadii, i);
-                }
-                case DIVIDE -> {
+                if (operation == Operation.DIVIDE) {
                     // The exact divisor has at least three quarters of the magnitude of its center.
                     DoubleVector inverse = DoubleVector.broadcast(DOUBLES, 1.0).div(right);
                     DoubleVector quotient = left.mul(inverse);
@@ -207,16 +226,26 @@ final class ValueIntervals {
                             .add(leftRadius)
                             .mul(inverse.abs())
                             .mul(1.5);
-                    quotient.intoArray(ownCenters, i);
-                    unknown.blend(radius, rightRadius.mul(4).lt(right.abs())).intoArray(ownRadii, i);
-                }
-                case SQUARE_ROOT -> {
+                    quotient.intoArray(resultCenters, i);
+                    unknown.blend(radius, rightRadius.mul(4).lt(right.abs()).and(known))
+                            .intoArray(resultRadii, i);
+                } else if (operation == Operation.MULTIPLY) {
+                    left.mul(right).intoArray(resultCenters, i);
+                    DoubleVector radius = leftRadius
+                            .mul(right.abs().add(rightRadius))
+                            .add(left.abs().mul(rightRadius));
+                    unknown.blend(radius, known).intoArray(resultRadii, i);
+                } else {
                     DoubleVector root = left.sqrt();
-                    root.intoArray(ownCenters, i);
-                    unknown.blend(leftRadius.div(root), leftRadius.mul(4).lt(left))
-                            .intoArray(ownRadii, i);
+                    root.intoArray(resultCenters, i);
+                    unknown.blend(
+                                    leftRadius.div(root),
+                                    leftRadius.mul(4).lt(left).and(known))
+                            .intoArray(resultRadii, i);
                 }
             }
+            decidedRows[word] = decided;
+            lessRows[word] = less;
         }
         reset(ownCenters, count);
         radii = ownRadii;

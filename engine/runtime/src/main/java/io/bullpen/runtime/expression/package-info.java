@@ -1,9 +1,10 @@
 /**
  * Evaluates expressions over batches. An {@link io.bullpen.runtime.expression.ExpressionScope} gives each call the
- * first of four implementations that applies:
+ * first of five implementations that applies:
  *
  * <pre>
  * reads one VARCHAR column only  --> DistinctStrings: once per distinct value, then a gather
+ * CASE or COALESCE of numbers    --> BranchReader: a mask and a blend per branch
  * arithmetic, comparison, logic  --> FusedExpression: one generated loop, for batches that cannot overflow
  * inequality of numbers          --> EstimatedComparison: intervals, and exact values only near the threshold
  * any call and any batch         --> Kernel: one function at a time, with NULLs, errors and 128-bit values

@@ -52,9 +52,8 @@ final class TopRowsOperator extends WholeKeyOperator {
     private final BoundColumns storedColumns;
     private final IntArrayList candidates = new IntArrayList();
     private final IntArrayList ranks = new IntArrayList();
-    private final IntComparator pendingOrder = (left, right) -> getPane(left) == getPane(right)
-            ? compareRows(left, right)
-            : Long.compare(getPane(left), getPane(right));
+    private final IntComparator pendingOrder = (left, right) ->
+            getPane(left) == getPane(right) ? compareRows(left, right) : Long.compare(getPane(left), getPane(right));
 
     private RankedRows ranked = new RankedRows();
 
@@ -212,14 +211,16 @@ final class TopRowsOperator extends WholeKeyOperator {
     public long getRetainedBytes() {
         return super.getRetainedBytes()
                 + ranked.getRetainedBytes()
-                + ((long) thresholds.length + candidates.elements().length + sortedPendingRows.elements().length) * Integer.BYTES;
+                + ((long) thresholds.length + candidates.elements().length + sortedPendingRows.elements().length)
+                        * Integer.BYTES;
     }
 
     /** Keeps the best pending rows of each key and pane, in the order of keys, panes and ranks. */
     private void sortPendingRows() {
         int keyCount = table.getKeys().size();
         ranked.reserveCapacity(keyCount, table.size());
-        int[] unsorted = IntStream.concat(sortedPendingRows.intStream(), IntStream.range(firstUnsortedRow, table.size()))
+        int[] unsorted = IntStream.concat(
+                        sortedPendingRows.intStream(), IntStream.range(firstUnsortedRow, table.size()))
                 .filter(this::isLive)
                 .toArray();
         int[] ends = new int[keyCount + 1];
@@ -373,7 +374,9 @@ final class TopRowsOperator extends WholeKeyOperator {
     /** Returns the index after the rows from {@code start} that have one key and pane, or {@code maxEnd}. */
     private int findGroupEnd(int[] rows, int start, int maxEnd) {
         int end = start + 1;
-        while (end < maxEnd && table.getKeyId(rows[start]) == table.getKeyId(rows[end]) && getPane(rows[start]) == getPane(rows[end])) {
+        while (end < maxEnd
+                && table.getKeyId(rows[start]) == table.getKeyId(rows[end])
+                && getPane(rows[start]) == getPane(rows[end])) {
             end++;
         }
         return end;

@@ -127,7 +127,7 @@ public final class Limbs {
         remainders.fillRows(paddedRowCount, 0);
         long[] bits = remainders.getWords();
         MaskKernels.blendWords(
-                column.readPresentRows(), MaskKernels.padWords(column.read().getWords(), paddedRowCount), bits, bits);
+                column.readPresentRows(), MaskKernels.padWords(column.read().getWords(), paddedRowCount), bits);
         while (count < MAX_COUNT) {
             exponent -= DOUBLE_BITS;
             if (extractLimb(bits, Math.scalb(1.5, exponent + 52), addLimb(exponent))) {

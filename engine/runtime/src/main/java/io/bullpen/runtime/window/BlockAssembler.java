@@ -73,7 +73,8 @@ final class BlockAssembler extends HopAssembler {
         removeInactiveKeys();
         for (int first = 0; first < activeKeys.size(); first += GroupBatch.CAPACITY) {
             int last = Math.min(first + GroupBatch.CAPACITY, activeKeys.size());
-            consumer.acceptGroups(combineParts(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
+            consumer.acceptGroups(
+                    combineParts(Arrays.copyOfRange(activeKeys.elements(), first, last)), startIndex, endIndex);
         }
         next.pushSuffixesFrom(splitIndex + (splitIndex - startIndex));
         next.addTotals(endIndex - panesPerBlock, TOTALS_PER_SLIDE);
@@ -142,7 +143,8 @@ final class BlockAssembler extends HopAssembler {
     }
 
     private void changeMultiplicities(GroupBatch batch, int change) {
-        aggregates.addMultiplicities(batch.getGroups(), gatherGroups(windowGroups, batch.getKeyIds()), batch.size(), change);
+        aggregates.addMultiplicities(
+                batch.getGroups(), gatherGroups(windowGroups, batch.getKeyIds()), batch.size(), change);
     }
 
     private GroupBatch combineParts(int[] keyIds) {
@@ -154,7 +156,9 @@ final class BlockAssembler extends HopAssembler {
     }
 
     private void removeInactiveKeys() {
-        releaseGroups(windowGroups, keyId -> current.suffixGroups[keyId] == EMPTY_GROUP && current.restGroups[keyId] == EMPTY_GROUP);
+        releaseGroups(
+                windowGroups,
+                keyId -> current.suffixGroups[keyId] == EMPTY_GROUP && current.restGroups[keyId] == EMPTY_GROUP);
         activeKeys.removeIf((int keyId) -> windowGroups[keyId] == EMPTY_GROUP);
     }
 
@@ -239,7 +243,8 @@ final class BlockAssembler extends HopAssembler {
                     restGroups[keyId] = aggregates.allocateGroup();
                 }
             }
-            aggregates.mergeGroups(Scope.SCALARS, batch.getGroups(), gatherGroups(restGroups, batch.getKeyIds()), batch.size());
+            aggregates.mergeGroups(
+                    Scope.SCALARS, batch.getGroups(), gatherGroups(restGroups, batch.getKeyIds()), batch.size());
         }
 
         private void pushSuffixes(Pane pane) {

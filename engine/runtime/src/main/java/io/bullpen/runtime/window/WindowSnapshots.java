@@ -61,8 +61,8 @@ final class WindowSnapshots {
             target.writeVarint(pane.getIndex() - previousIndex);
             previousIndex = pane.getIndex();
             if (pane.takeChanged()) {
- pane.listBatches().forEach(batch -> writeChangedGroups(target, batch));
-}
+                pane.listBatches().forEach(batch -> writeChangedGroups(target, batch));
+            }
             target.writeVarint(0);
         }
         Arrays.fill(changedGroups, false);

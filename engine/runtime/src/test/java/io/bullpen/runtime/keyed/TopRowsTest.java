@@ -37,7 +37,15 @@ class TopRowsTest {
 
     private record Row(long key, long value, long time, long sequence) {
         Map<String, Object> toMap() {
-            return Map.of(KEY.name(), key, VALUE.name(), value, PhysicalOperator.TIME.name(), time, PhysicalOperator.SEQUENCE.name(), sequence);
+            return Map.of(
+                    KEY.name(),
+                    key,
+                    VALUE.name(),
+                    value,
+                    PhysicalOperator.TIME.name(),
+                    time,
+                    PhysicalOperator.SEQUENCE.name(),
+                    sequence);
         }
     }
 
@@ -56,7 +64,8 @@ class TopRowsTest {
             case 1 -> new Window(Window.Kind.CUMULATE, size, PANE, 0);
             default -> new Window(Window.Kind.HOP, size, PANE, 0);
         };
-        var function = List.of(RankFunction.ROW_NUMBER, RankFunction.RANK, RankFunction.DENSE_RANK).get(seed % 3);
+        var function = List.of(RankFunction.ROW_NUMBER, RankFunction.RANK, RankFunction.DENSE_RANK)
+                .get(seed % 3);
         TopRows plan = createPlan(window, function, random.nextInt(1, 7));
         int trend = random.nextInt(-1, 2);
         int valueCount = random.nextBoolean() ? 12 : 500;
@@ -70,7 +79,11 @@ class TopRowsTest {
             int firstRow = rows.size();
             for (long time = start; time < Math.min(end, 1500) && time / 300 != 2; time++) {
                 for (int count = random.nextInt(6); count > 0; count--) {
-                    rows.add(new Row(random.nextInt(random.nextInt(1, 9)), trend * time / 4 + random.nextInt(valueCount), time, rows.size()));
+                    rows.add(new Row(
+                            random.nextInt(random.nextInt(1, 9)),
+                            trend * time / 4 + random.nextInt(valueCount),
+                            time,
+                            rows.size()));
                 }
             }
             List<Row> stepRows = new ArrayList<>(rows.subList(firstRow, rows.size()));
@@ -82,7 +95,10 @@ class TopRowsTest {
                 parts.add(writePart(harness.getOperator(), parts.isEmpty()));
                 if (random.nextInt(8) == 0) {
                     harness = createHarness(plan, random);
-                    harness.getOperator().restoreState(parts, (_, count) -> IntStream.range(0, count).toArray());
+                    harness.getOperator()
+                            .restoreState(
+                                    parts,
+                                    (_, count) -> IntStream.range(0, count).toArray());
                     parts = new ArrayList<>();
                 }
             }
@@ -90,13 +106,16 @@ class TopRowsTest {
 
         List<List<Object>> expected = rankWindows(plan, rows);
         assertThat(actual.size()).isPositive().isEqualTo(expected.size());
-        assertThat(new HashSet<>(actual).containsAll(expected)).as("the results include all expected rows").isTrue();
+        assertThat(new HashSet<>(actual).containsAll(expected))
+                .as("the results include all expected rows")
+                .isTrue();
     }
 
     @Test
     void discardsTheRowsThatLaterPanesDominate() {
         Random random = new Random(1);
-        var harness = createHarness(createPlan(new Window(Window.Kind.HOP, 1000 * PANE, PANE, 0), RankFunction.ROW_NUMBER, 3), random);
+        var harness = createHarness(
+                createPlan(new Window(Window.Kind.HOP, 1000 * PANE, PANE, 0), RankFunction.ROW_NUMBER, 3), random);
         for (long time = 0; time < 1000 * PANE; time += PANE) {
             var step = new Step(Position.atTime(time), Position.atTime(time + PANE), false);
             List<Map<String, Object>> rows = new ArrayList<>();
@@ -114,7 +133,16 @@ class TopRowsTest {
 
     private static TopRows createPlan(Window window, RankFunction function, int limit) {
         return new TopRows(
-                window, List.of(KEY), List.of(new SortKey(VALUE, false, false)), function, limit, List.of(KEY, VALUE), START, END, NUMBER, null);
+                window,
+                List.of(KEY),
+                List.of(new SortKey(VALUE, false, false)),
+                function,
+                limit,
+                List.of(KEY, VALUE),
+                START,
+                END,
+                NUMBER,
+                null);
     }
 
     private static OperatorHarness<StatefulOperator> createHarness(TopRows plan, Random random) {
@@ -137,7 +165,9 @@ class TopRowsTest {
     private static List<List<Object>> rankWindows(TopRows plan, List<Row> rows) {
         List<List<Object>> results = new ArrayList<>();
         long size = plan.window().sizeNanos();
-        for (long end = plan.window().slideNanos(); end <= 2000; end += plan.window().slideNanos()) {
+        for (long end = plan.window().slideNanos();
+                end <= 2000;
+                end += plan.window().slideNanos()) {
             long start = plan.window().kind() == Window.Kind.CUMULATE ? (end - 1) / size * size : end - size;
             long endTime = end;
             rows.stream()
@@ -147,11 +177,12 @@ class TopRowsTest {
                         List<Long> sorted = values.stream().sorted().toList();
                         List<Long> distinct = sorted.stream().distinct().toList();
                         for (int i = 0; i < sorted.size(); i++) {
-                            long rank = 1L + switch (plan.function()) {
-                                case ROW_NUMBER -> i;
-                                case RANK -> sorted.indexOf(sorted.get(i));
-                                case DENSE_RANK -> distinct.indexOf(sorted.get(i));
-                            };
+                            long rank = 1L
+                                    + switch (plan.function()) {
+                                        case ROW_NUMBER -> i;
+                                        case RANK -> sorted.indexOf(sorted.get(i));
+                                        case DENSE_RANK -> distinct.indexOf(sorted.get(i));
+                                    };
                             if (rank > plan.limit()) {
                                 break;
                             }

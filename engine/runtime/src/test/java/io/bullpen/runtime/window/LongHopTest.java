@@ -19,9 +19,12 @@ class LongHopTest extends WindowFixture {
     @ParameterizedTest
     @CsvSource({"7, 1", "16, 1", "50, 1", "47, 3", "100, 7"})
     void equalsOracleAcrossBlocksGapsAndRestores(int paneCount, int panesPerSlide) {
-        List<AggregateCall> calls = listAllCalls().stream().filter(call -> QUANTITY.equals(call.argument())).toList();
+        List<AggregateCall> calls = listAllCalls().stream()
+                .filter(call -> QUANTITY.equals(call.argument()))
+                .toList();
         var window = new Window(Window.Kind.HOP, paneCount * PANE, panesPerSlide * PANE, 0);
-        PhysicalOperator.WindowMerge plan = createPlan(window, List.of(SYMBOL), calls).withOrderedInput();
+        PhysicalOperator.WindowMerge plan =
+                createPlan(window, List.of(SYMBOL), calls).withOrderedInput();
         var harness = createHarness(plan);
         List<Map<String, Object>> rows = new ArrayList<>();
         List<List<Object>> results = new ArrayList<>();
@@ -39,7 +42,9 @@ class LongHopTest extends WindowFixture {
             parts.add(writePart(harness, !parts.isEmpty()));
             if (random.nextInt(60) == 0) {
                 harness = createHarness(plan);
-                harness.getOperator().restoreState(parts, (_, count) -> IntStream.range(0, count).toArray());
+                harness.getOperator()
+                        .restoreState(
+                                parts, (_, count) -> IntStream.range(0, count).toArray());
                 parts = new ArrayList<>();
             }
         }
@@ -52,7 +57,8 @@ class LongHopTest extends WindowFixture {
     void needsLittleMoreMemoryOncePanesExpire() {
         int paneCount = 900;
         var window = new Window(Window.Kind.HOP, paneCount * PANE, PANE, 0);
-        var harness = createHarness(createPlan(window, List.of(SYMBOL), List.of(createCall(AggregateFunction.MAX, QUANTITY))));
+        var harness = createHarness(
+                createPlan(window, List.of(SYMBOL), List.of(createCall(AggregateFunction.MAX, QUANTITY))));
         long bytesBeforeExpiry = 0;
         for (int pane = 0; pane < 2 * paneCount; pane++) {
             List<Map<String, Object>> rows = new ArrayList<>();
