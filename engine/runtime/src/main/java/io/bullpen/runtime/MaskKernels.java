@@ -58,6 +58,43 @@ public final class MaskKernels {
         }
     }
 
+    /** Is {@link #keepGreater} for a wide {@code column}, and a threshold of two words. */
+    public static void keepGreaterWide(Vector column, long high, long low, boolean expected, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        long[] lowWords = padWords(column.getWords(), mask.getWordCount() * Long.SIZE);
+        long[] highBits = padWords(column.getHighBits(), mask.getWordCount() * Long.SIZE);
+        long inversion = expected ? 0 : -1;
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                LongVector lows = LongVector.fromArray(LONGS, lowWords, index * Long.SIZE + lane);
+                LongVector highs = LongVector.fromArray(LONGS, highBits, index * Long.SIZE + lane)
+                        .lanewise(VectorOperators.XOR, lows.lanewise(VectorOperators.ASHR, Long.SIZE - 1));
+                VectorMask<Long> lowGreater =
+                        lows.add(Long.MIN_VALUE).compare(VectorOperators.GT, low + Long.MIN_VALUE);
+                bits |= highs.compare(VectorOperators.GT, high)
+                                .or(highs.eq(high).and(lowGreater))
+                                .toLong()
+                        << lane;
+            }
+            maskWords[index] &= bits ^ inversion;
+        }
+    }
+
+    /** Returns the number of bits in the first {@code wordCount} of {@code words}. */
+    static int countBits(long[] words, int wordCount) {
+        LongVector counts = LongVector.zero(LONGS);
+        int index = 0;
+        for (; index < LONGS.loopBound(wordCount); index += LONGS.length()) {
+            counts = counts.add(LongVector.fromArray(LONGS, words, index).lanewise(VectorOperators.BIT_COUNT));
+        }
+        long count = counts.reduceLanes(VectorOperators.ADD);
+        for (; index < wordCount; index++) {
+            count += Long.bitCount(words[index]);
+        }
+        return (int) count;
+    }
+
     /** Returns a bit for each of the 64 words from {@code firstRow} whose {@code testedBits} equal {@code expected}. */
     public static long selectEqual(long[] words, int firstRow, long testedBits, long expected) {
         long bits = 0;

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 /** A subset of a batch. Row r is bit r % 64 of word r / 64, and the last word has no bit beyond the batch. */
 public final class RowMask {
     private static final int MAX_SCALAR_BIT_COUNT = 6;
+    private static final long[] NO_ROWS = new long[countWords(Vector.BATCH_CAPACITY)];
     private static final int[] ALL_ROWS =
             IntStream.range(0, Vector.BATCH_CAPACITY).toArray();
 
@@ -69,11 +70,7 @@ public final class RowMask {
     }
 
     public boolean isEmpty() {
-        long bits = 0;
-        for (int index = 0; index < wordCount; index++) {
-            bits |= words[index];
-        }
-        return bits == 0;
+        return Arrays.equals(words, 0, wordCount, NO_ROWS, 0, wordCount);
     }
 
     public boolean containsRow(int row) {
@@ -85,11 +82,7 @@ public final class RowMask {
     }
 
     public int countRows() {
-        int count = 0;
-        for (int index = 0; index < wordCount; index++) {
-            count += Long.bitCount(words[index]);
-        }
-        return count;
+        return MaskKernels.countBits(words, wordCount);
     }
 
     /** Writes the ascending row indexes to {@code rows}, which has room for any batch, and returns their count. */

@@ -147,7 +147,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         RowFilter filter = new ColumnFilter(this, predicate, /* predicate= */ true, errorListener);
         Optional<SharedPredicate> shared = share(
                 List.of(SharedPredicate.class, predicate),
-                () -> Optional.ofNullable(bindMaskTest(predicate)).map(test -> new SharedPredicate(this, test)));
+                () -> Optional.ofNullable(bindMaskPredicate(predicate)).map(test -> new SharedPredicate(this, test)));
         if (shared.isPresent()) {
             return shared.get().bindFilter(filter);
         }
@@ -225,7 +225,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         return column;
     }
 
-    private @Nullable MaskTest bindMaskTest(Expression predicate) {
+    private @Nullable MaskPredicate bindMaskPredicate(Expression predicate) {
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column != null) {
             return findOpenGroup(column, () -> new StringPredicates(this, column, bindDistinctStrings(column)))
@@ -236,7 +236,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
             return findOpenGroup(operand, () -> new MembershipPredicates(this, operand))
                     .bindPredicate(predicate);
         }
-        return ThresholdTest.bindPredicate(this, predicate);
+        return bindColumn(predicate).isEstimatedComparison() ? null : ThresholdPredicate.bindPredicate(this, predicate);
     }
 
     private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {

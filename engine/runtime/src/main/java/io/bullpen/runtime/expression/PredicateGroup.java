@@ -52,7 +52,7 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
         return predicateCount;
     }
 
-    final MaskTest bindPredicate(Expression predicate) {
+    final MaskPredicate bindPredicate(Expression predicate) {
         long bit = 1L << predicateCount++;
         addPredicate(predicate, bit);
         return mask -> {

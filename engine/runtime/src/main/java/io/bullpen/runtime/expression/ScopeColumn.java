@@ -87,6 +87,11 @@ final class ScopeColumn implements ColumnReader {
         return columnBatchNumber == scope.getBatchNumber() || recentlyDense ? null : source.readEstimates();
     }
 
+    /** Returns true for an inequality whose operands are too slow to compute for every row. */
+    boolean isEstimatedComparison() {
+        return source instanceof EstimatedComparison estimated && estimated.avoidsSlowEvaluation();
+    }
+
     /** Notes that a consumer needs {@code count} rows, and returns true if it should read the whole column. */
     boolean requestRows(int count) {
         if (requestBatchNumber != scope.getBatchNumber()) {

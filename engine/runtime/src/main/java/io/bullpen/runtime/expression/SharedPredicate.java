@@ -3,21 +3,21 @@ package io.bullpen.runtime.expression;
 import io.bullpen.runtime.RowMask;
 import java.util.function.Supplier;
 
-/** Runs a {@link MaskTest} for all filters of a scope that have its predicate. */
+/** Runs a {@link MaskPredicate} for all filters of a scope that have its predicate. */
 final class SharedPredicate {
-    /** A filter with fewer rows than one in this many runs the test alone, which then need not compute its operand for all rows. */
+    /** A filter with fewer rows than one in this many runs the predicate alone, which then need not compute its operand for all rows. */
     private static final int MAX_ROWS_PER_SELECTED_ROW = 4;
 
     private final ExpressionScope scope;
-    private final MaskTest test;
+    private final MaskPredicate predicate;
     private final Supplier<RowMask> maskBuffer;
     private int filterCount;
     private long maskBatchNumber = -1;
     private boolean hasMask;
 
-    SharedPredicate(ExpressionScope scope, MaskTest test) {
+    SharedPredicate(ExpressionScope scope, MaskPredicate predicate) {
         this.scope = scope;
-        this.test = test;
+        this.predicate = predicate;
         maskBuffer = scope.getBorrower().bindBuffer(RowMask.class, RowMask::new);
     }
 
@@ -33,10 +33,10 @@ final class SharedPredicate {
     private boolean tryKeepRows(RowMask mask) {
         if (maskBatchNumber != scope.getBatchNumber()) {
             if (filterCount == 1 || mask.countRows() * MAX_ROWS_PER_SELECTED_ROW < scope.getRowCount()) {
-                return test.tryKeepRows(mask);
+                return predicate.tryKeepRows(mask);
             }
             maskBuffer.get().selectAll(scope.getRowCount());
-            hasMask = test.tryKeepRows(maskBuffer.get());
+            hasMask = predicate.tryKeepRows(maskBuffer.get());
             maskBatchNumber = scope.getBatchNumber();
         }
         if (hasMask) {

@@ -32,7 +32,6 @@ final class ValueIntervals {
     static final int CAPACITY = 512;
 
     private static final VectorSpecies<Double> DOUBLES = LONGS.withLanes(double.class);
-    private static final double[] ZEROS = new double[CAPACITY];
     private static final double[] ONES =
             DoubleStream.generate(() -> 1).limit(CAPACITY).toArray();
 
@@ -46,7 +45,7 @@ final class ValueIntervals {
     private static final double MAX_FACTOR = 1e100;
 
     private final double[] ownCenters = new double[CAPACITY];
-    private final double[] ownRadii = new double[CAPACITY];
+    private final double[] radii = new double[CAPACITY];
 
     /** The results of {@link Operation#COMPARE}, in the layout of {@link RowMask}. */
     final long[] lessRows = new long[CAPACITY / Long.SIZE];
@@ -55,7 +54,10 @@ final class ValueIntervals {
 
     private double[] centers = ownCenters;
     private int firstCenter;
-    private double[] radii = ZEROS;
+
+    /** If false, the elements of {@code radii} count as 0. */
+    private boolean hasRadii;
+
     private long centerBits;
     private double factor;
     private double relativeError;
@@ -169,12 +171,13 @@ final class ValueIntervals {
         DoubleVector rightLimit = DoubleVector.broadcast(DOUBLES, other.limit);
         double[] leftCenters = centers;
         double[] rightCenters = other.centers;
+        boolean hasLeftRadii = hasRadii;
+        boolean hasRightRadii = other.hasRadii;
         double[] leftRadii = radii;
         double[] rightRadii = other.radii;
         int leftStart = firstCenter;
         int rightStart = other.firstCenter;
         double[] resultCenters = ownCenters;
-        double[] resultRadii = ownRadii;
         for (int word = 0, wordCount = RowMask.countWords(count); word < wordCount; word++) {
             long decided = 0;
             long less = 0;
@@ -191,12 +194,12 @@ final class ValueIntervals {
                         .mul(rightFactor);
                 DoubleVector leftRadius = left.abs().mul(leftRelative).add(leftAbsolute);
                 DoubleVector rightRadius = right.abs().mul(rightRelative).add(rightAbsolute);
-                if (leftRadii != ZEROS) {
+                if (hasLeftRadii) {
                     leftRadius = DoubleVector.fromArray(DOUBLES, leftRadii, i)
                             .mul(leftFactor.abs())
                             .add(leftRadius);
                 }
-                if (rightRadii != ZEROS) {
+                if (hasRightRadii) {
                     rightRadius = DoubleVector.fromArray(DOUBLES, rightRadii, i)
                             .mul(rightFactor.abs())
                             .add(rightRadius);
@@ -214,7 +217,7 @@ final class ValueIntervals {
                 }
                 if (operation == Operation.ADD) {
                     left.add(right).intoArray(resultCenters, i);
-                    unknown.blend(leftRadius.add(rightRadius), known).intoArray(resultRadii, i);
+                    unknown.blend(leftRadius.add(rightRadius), known).intoArray(leftRadii, i);
                     continue;
                 }
                 if (operation == Operation.DIVIDE) {
@@ -228,33 +231,33 @@ final class ValueIntervals {
                             .mul(1.5);
                     quotient.intoArray(resultCenters, i);
                     unknown.blend(radius, rightRadius.mul(4).lt(right.abs()).and(known))
-                            .intoArray(resultRadii, i);
+                            .intoArray(leftRadii, i);
                 } else if (operation == Operation.MULTIPLY) {
                     left.mul(right).intoArray(resultCenters, i);
                     DoubleVector radius = leftRadius
                             .mul(right.abs().add(rightRadius))
                             .add(left.abs().mul(rightRadius));
-                    unknown.blend(radius, known).intoArray(resultRadii, i);
+                    unknown.blend(radius, known).intoArray(leftRadii, i);
                 } else {
                     DoubleVector root = left.sqrt();
                     root.intoArray(resultCenters, i);
                     unknown.blend(
                                     leftRadius.div(root),
                                     leftRadius.mul(4).lt(left).and(known))
-                            .intoArray(resultRadii, i);
+                            .intoArray(leftRadii, i);
                 }
             }
             decidedRows[word] = decided;
             lessRows[word] = less;
         }
         reset(ownCenters, count);
-        radii = ownRadii;
+        hasRadii = true;
     }
 
     private void reset(double[] newCenters, int rowCount) {
         centers = newCenters;
         firstCenter = 0;
-        radii = ZEROS;
+        hasRadii = false;
         centerBits = -1;
         factor = 1;
         relativeError = ROUNDING_ERROR;

@@ -12,8 +12,8 @@
  *
  * Errors are values, so every branch of a CASE, AND or OR may be evaluated for every row.
  *
- * <p>Filters yield masks over a batch, in {@code FilteredRows}. A {@code MaskTest} writes one without a BOOLEAN
- * column: a {@code ThresholdTest} by a vector comparison, and a {@code PredicateGroup} by one lookup for all its predicates.
+ * <p>Filters yield masks over a batch, in {@code FilteredRows}. A {@code MaskPredicate} writes one without a BOOLEAN
+ * column: a {@code ThresholdPredicate} by a vector comparison, and a {@code PredicateGroup} by one lookup for all its predicates.
  * A call whose consumers need few rows is computed for those alone, by a {@code SubsetEvaluator}.
  */
 package io.bullpen.runtime.expression;

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.reference.expression.Interpreter;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.state.RandomValues;
 import java.math.BigDecimal;
@@ -22,6 +25,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -57,6 +61,38 @@ class EstimatedComparisonTest {
                         new Call(function, List.of(number, columns.getLast()), SqlType.BOOLEAN), columns, rows);
             }
         }
+    }
+
+    @Test
+    void computesNoExactQuotientFarFromAConstant() {
+        ColumnReference mean = new ColumnReference("mean", SqlType.DOUBLE);
+        var scope = new ExpressionScope(_ -> new ColumnReader() {
+            @Override
+            public Vector read() {
+                throw new AssertionError("the estimates decide both rows");
+            }
+
+            @Override
+            public boolean canEstimate() {
+                return true;
+            }
+
+            @Override
+            public Estimates readEstimates() {
+                return new Estimates(new double[] {0.1, 5}, 1e-9, 0);
+            }
+        });
+        Call quotient = new Call(ScalarFunction.DIVIDE, List.of(Literal.of(1.0, SqlType.DOUBLE), mean), SqlType.DOUBLE);
+        RowFilter filter = scope.bindPredicate(
+                new Call(ScalarFunction.LESS, List.of(quotient, Literal.of(1.0, SqlType.DOUBLE)), SqlType.BOOLEAN),
+                (_, _) -> {});
+        var mask = new RowMask();
+        mask.selectAll(2);
+
+        scope.acceptBatch(2);
+        filter.filterRows(mask);
+
+        assertThat(mask.getWords()[0]).isEqualTo(0b10);
     }
 
     /** Two filters share the predicate. The first has the even rows, and the second the odd ones. */

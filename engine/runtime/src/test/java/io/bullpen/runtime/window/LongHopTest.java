@@ -37,7 +37,7 @@ class LongHopTest extends WindowFixture {
                 rows.getLast().put(WindowPipeline.SHARD.name(), 0L);
             }
             harness.feedRows(rows.subList(firstRow, rows.size()));
-            time += random.nextLong(1, random.nextInt(40) == 0 ? 2 * paneCount * PANE : 2 * PANE);
+            time += random.nextLong(1, random.nextInt(40) == 0 ? 2L * paneCount * PANE : 2 * PANE);
             results.addAll(finishAt(harness, time));
             parts.add(writePart(harness, !parts.isEmpty()));
             if (random.nextInt(60) == 0) {

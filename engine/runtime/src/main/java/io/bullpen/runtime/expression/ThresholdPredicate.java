@@ -9,25 +9,26 @@ import io.bullpen.runtime.tile.TileColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A comparison of a number with a constant, as one vector comparison of its {@linkplain TileColumn#readOrderedWords ordered words}. */
-final class ThresholdTest implements MaskTest {
+/** A comparison of a number with a constant, by vector comparisons of words. */
+final class ThresholdPredicate implements MaskPredicate {
     private final ScopeColumn operand;
     private final TileColumn forms;
-    private final long threshold;
+    private final BigInteger threshold;
     private final boolean trueAbove;
 
-    /** Creates a test that is TRUE exactly for the words above {@code threshold}, or exactly for the others. */
-    private ThresholdTest(ExpressionScope scope, Expression operand, long threshold, boolean trueAbove) {
+    /** Creates a predicate that is TRUE exactly for the words above {@code threshold}, or exactly for the others. */
+    private ThresholdPredicate(ExpressionScope scope, Expression operand, BigInteger threshold, boolean trueAbove) {
         this.operand = scope.bindColumn(operand);
         this.threshold = threshold;
         this.trueAbove = trueAbove;
         forms = TileColumn.shareIn(scope, operand);
     }
 
-    /** Returns null if {@code predicate} has another form, or if its constant exceeds a word. */
-    static @Nullable ThresholdTest bindPredicate(ExpressionScope scope, Expression predicate) {
+    /** Returns null if {@code predicate} has another form, or if its constant exceeds 128 bits. */
+    static @Nullable ThresholdPredicate bindPredicate(ExpressionScope scope, Expression predicate) {
         if (!(predicate instanceof Call call)
                 || !(call.arguments().getLast() instanceof Literal literal)
                 || !(literal.toValue() instanceof Number constant)) {
@@ -45,8 +46,9 @@ final class ThresholdTest implements MaskTest {
         BigInteger lowestAbove = inequality.greater() == inequality.inclusive()
                 ? exactWord.setScale(0, RoundingMode.CEILING).toBigInteger()
                 : exactWord.setScale(0, RoundingMode.FLOOR).toBigInteger().add(BigInteger.ONE);
-        return lowestAbove.abs().bitLength() < Long.SIZE
-                ? new ThresholdTest(scope, operand, lowestAbove.longValue() - 1, inequality.greater())
+        BigInteger threshold = lowestAbove.subtract(BigInteger.ONE);
+        return threshold.bitLength() < 2 * Long.SIZE
+                ? new ThresholdPredicate(scope, operand, threshold, inequality.greater())
                 : null;
     }
 
@@ -58,7 +60,18 @@ final class ThresholdTest implements MaskTest {
         if (operand.read().hasMarks()) {
             mask.intersectWith(forms.readPresentRows().getWords());
         }
-        MaskKernels.keepGreater(forms.readOrderedWords(), threshold, trueAbove, mask);
+        if (operand.read().isWide()) {
+            MaskKernels.keepGreaterWide(
+                    operand.read(),
+                    threshold.shiftRight(Long.SIZE).longValue(),
+                    threshold.longValue(),
+                    trueAbove,
+                    mask);
+        } else if (threshold.bitLength() < Long.SIZE) {
+            MaskKernels.keepGreater(forms.readOrderedWords(), threshold.longValue(), trueAbove, mask);
+        } else if (trueAbove == (threshold.signum() > 0)) {
+            Arrays.fill(mask.getWords(), 0, mask.getWordCount(), 0);
+        }
         return true;
     }
 }
