@@ -22,7 +22,7 @@ import io.bullpen.runtime.over.function.LastPeerColumn;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.history.ExtremeHistory;
 import io.bullpen.runtime.over.history.HistoryCodec;
-import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.Retention;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.NamedSections;
@@ -59,7 +59,7 @@ final class ArgumentSeries {
     private final List<ArgumentValues> arguments = new ArrayList<>();
     private final List<HistoryCodec> codecs;
     private final Supplier<Frames> frameBuffer;
-    private final int longestFrameRows;
+    private final Retention retention;
     private final @Nullable RangeFrameSizes longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
@@ -77,9 +77,15 @@ final class ArgumentSeries {
         this.input = input;
         this.keys = keys;
         this.times = times;
-        longestFrameRows =
-                Math.toIntExact(findMaxPreceding(calls, Frame.Unit.ROWS).orElse(-1) + 1);
-        OptionalLong rangeNanos = findMaxPreceding(calls, Frame.Unit.RANGE);
+        OptionalLong rangeNanos = findMaxPreceding(calls, Frame.Unit.RANGE, Frame.UNBOUNDED);
+        retention = new Retention(
+                Math.toIntExact(findMaxPreceding(calls, Frame.Unit.ROWS, Frame.UNBOUNDED)
+                                .orElse(-1)
+                        + 1),
+                (int) findMaxPreceding(calls, Frame.Unit.ROWS, Retention.MAX_RING_ROWS)
+                                .orElse(-1)
+                        + 1,
+                rangeNanos.isPresent());
         longestRange = rangeNanos.isPresent() ? getRange(rangeNanos.getAsLong()) : null;
         List<Expression> inputs = calls.getFirst().call().aggregate().listInputs();
         if (inputs.isEmpty()) {
@@ -93,6 +99,10 @@ final class ArgumentSeries {
 
     List<String> listCallNames() {
         return calls.stream().map(started -> started.call().aggregate().name()).toList();
+    }
+
+    List<ArgumentValues> getArguments() {
+        return arguments;
     }
 
     ColumnReader getResults(int callIndex) {
@@ -164,7 +174,7 @@ final class ArgumentSeries {
         codecs.forEach(codec -> codec.appendRows(source, changes));
         if (times != null && longestRange != null) {
             for (int keyId : changes.keyIds()) {
-                trimKey(keyId, Math.max(longestFrameRows, times.countRetainedRows(keyId)));
+                trimKey(keyId, Math.max(retention.rowLimit(), times.countRetainedRows(keyId)));
             }
         }
         deques.forEach((_, deque) -> deque.readState(source, changes));
@@ -190,14 +200,19 @@ final class ArgumentSeries {
     boolean needsCompaction() {
         return arguments.stream()
                 .anyMatch(values -> values.getDictionaryBytes()
-                        > compactionBytes + values.getHistory().getRetainedBytes());
+                        > compactionBytes
+                                + values.getHistory().getOwnedBytes()
+                                + values.getHistory().getLogBytes());
     }
 
     /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */
     ArgumentSeries createCompactCopy(KeyChanges allKeys) {
         ByteWriter state = new ByteWriter();
         writeState(state, allKeys);
-        arguments.forEach(values -> values.getHistory().releaseFields());
+        for (ArgumentValues values : arguments) {
+            values.getHistory().releaseFields();
+            values.getHistory().closeLog();
+        }
         columns.forEach(FrameColumn::releaseFields);
         ArgumentSeries copy = new ArgumentSeries(calls, input, keys, times);
         copy.readState(new ByteReader(state.toSlice()), allKeys, Optional::empty);
@@ -208,10 +223,10 @@ final class ArgumentSeries {
         return copy;
     }
 
-    long getRetainedBytes() {
+    long getOwnedBytes() {
         long byteCount = 0;
         for (ArgumentValues values : arguments) {
-            byteCount += values.getRetainedBytes();
+            byteCount += values.getOwnedBytes();
         }
         for (ExtremeHistory deque : deques.values()) {
             byteCount += deque.getRetainedBytes();
@@ -226,8 +241,7 @@ final class ArgumentSeries {
     }
 
     private void addArgument(@Nullable Expression argument) {
-        arguments.add(new ArgumentValues(
-                argument, input, keys, new RowHistory(keys, longestFrameRows, longestRange != null)));
+        arguments.add(new ArgumentValues(argument, input, keys, retention));
     }
 
     private void trimKey(int keyId, int retainedCount) {
@@ -305,14 +319,15 @@ final class ArgumentSeries {
         return call.aggregate().function() != AggregateFunction.LAST_VALUE;
     }
 
-    private static OptionalLong findMaxPreceding(List<PhysicalOperator.StartedCall> calls, Frame.Unit unit) {
+    private static OptionalLong findMaxPreceding(
+            List<PhysicalOperator.StartedCall> calls, Frame.Unit unit, long limit) {
         return calls.stream()
                 .map(PhysicalOperator.StartedCall::call)
                 .filter(call -> readsEarlierRows(call)
                         && !ExtremeFrame.supportsCall(call)
                         && call.frame().unit() == unit)
                 .mapToLong(call -> call.frame().preceding())
-                .filter(preceding -> preceding != Frame.UNBOUNDED)
+                .filter(preceding -> preceding < limit)
                 .max();
     }
 }

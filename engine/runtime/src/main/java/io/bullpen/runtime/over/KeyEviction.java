@@ -2,6 +2,8 @@ package io.bullpen.runtime.over;
 
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.state.StateStore;
+import java.util.function.Supplier;
 
 /** Frees the keys of an {@link OverState} that can affect no later result. Waiting for growth amortizes the copy of the others. */
 final class KeyEviction {
@@ -15,18 +17,20 @@ final class KeyEviction {
 
     private final PhysicalOperator.Over plan;
     private final BlockInput input;
+    private final Supplier<StateStore> store;
     private final boolean keysExpire;
     private long thresholdKeyCount = MIN_KEY_COUNT;
     private long thresholdBytes = MIN_BYTES;
 
-    KeyEviction(PhysicalOperator.Over plan, BlockInput input) {
+    KeyEviction(PhysicalOperator.Over plan, BlockInput input, Supplier<StateStore> store) {
+        this.store = store;
         this.plan = plan;
         this.input = input;
         keysExpire = plan.getRetentionNanos() != Long.MAX_VALUE;
     }
 
     OverState createState() {
-        return new OverState(plan, input);
+        return new OverState(plan, input, store);
     }
 
     /** Returns {@code state}, or a copy with only its live keys, which have new IDs. */

@@ -37,7 +37,7 @@ public final class OverOperator implements StatefulOperator {
         outputRows = new RowRange(input.getPool());
         peerBuffer = OverState.hasRangeFrame(plan) ? new PeerBuffer(input, plan.keys(), this::processBlock) : null;
         blocks = peerBuffer != null ? peerBuffer : BlockInput.ofBatches(input);
-        eviction = new KeyEviction(plan, blocks);
+        eviction = new KeyEviction(plan, blocks, input::getStore);
         state = eviction.createState();
     }
 
@@ -79,9 +79,13 @@ public final class OverOperator implements StatefulOperator {
             state.clearStates(state.borrowedKeyIds.toIntArray());
             state.borrowedKeyIds.clear();
         }
-        state.compactDictionaries();
+        state.compactHistories();
         state.keys.finishStep();
-        state = eviction.evictExpiredKeys(state);
+        OverState retained = eviction.evictExpiredKeys(state);
+        if (!retained.equals(state)) {
+            state.closeLogs();
+            state = retained;
+        }
     }
 
     @Override
@@ -106,7 +110,7 @@ public final class OverOperator implements StatefulOperator {
 
     @Override
     public long getOwnedBytes() {
-        return state.getRetainedBytes() + (peerBuffer == null ? 0 : peerBuffer.getRetainedBytes());
+        return state.getOwnedBytes() + (peerBuffer == null ? 0 : peerBuffer.getRetainedBytes());
     }
 
     @Override
@@ -117,6 +121,7 @@ public final class OverOperator implements StatefulOperator {
     @Override
     public void releaseSharedState() {
         state.keys.releaseKeys();
+        state.closeLogs();
     }
 
     @Override

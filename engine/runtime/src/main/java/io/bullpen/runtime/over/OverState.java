@@ -8,10 +8,12 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.frame.TimeRanges;
+import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.state.StateStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +54,9 @@ final class OverState {
 
     private final long longestFrameNanos;
 
-    OverState(PhysicalOperator.Over plan, BlockInput input) {
+    OverState(PhysicalOperator.Over plan, BlockInput input, Supplier<StateStore> store) {
         receivedKeys = plan.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
-        keys = new OperatorKeys(plan.keys(), input);
+        keys = new OperatorKeys(plan.keys(), input, store);
         longestFrameNanos = plan.getLongestFrameNanos();
         times = hasRangeFrame(plan) ? new TimeRanges(keys, input) : null;
         timeouts = plan.keyTimeoutNanos() < plan.getLongestFrameNanos()
@@ -96,11 +99,17 @@ final class OverState {
     }
 
     long getRetainedBytes() {
+        return getOwnedBytes()
+                + listHistories().stream().mapToLong(RowHistory::getLogBytes).sum();
+    }
+
+    /** Omits the pages of the state store. */
+    long getOwnedBytes() {
         long byteCount = keys.getRetainedBytes() + snapshots.getRetainedBytes();
         for (ArgumentSeries series : allSeries) {
-            byteCount += series.getRetainedBytes();
+            byteCount += series.getOwnedBytes();
         }
-        return byteCount + (times != null ? times.getRetainedBytes() : 0);
+        return byteCount + (times != null ? times.getHistory().getOwnedBytes() : 0);
     }
 
     /** Returns the keys that can affect a later result, in ascending order. The plan's retention must be bounded. */
@@ -119,7 +128,13 @@ final class OverState {
                 .toArray();
     }
 
-    void compactDictionaries() {
+    void closeLogs() {
+        listHistories().forEach(RowHistory::closeLog);
+    }
+
+    /** Frees unused pages and strings, between two steps. */
+    void compactHistories() {
+        listHistories().forEach(RowHistory::finishStep);
         allSeries.replaceAll(
                 series -> series.needsCompaction() ? series.createCompactCopy(snapshots.listChanges(true)) : series);
     }
@@ -192,5 +207,14 @@ final class OverState {
                 series.clearKey(keyId);
             }
         }
+    }
+
+    private List<RowHistory> listHistories() {
+        List<RowHistory> histories = new ArrayList<>();
+        allSeries.forEach(series -> series.getArguments().forEach(values -> histories.add(values.getHistory())));
+        if (times != null) {
+            histories.add(times.getHistory());
+        }
+        return histories;
     }
 }

@@ -12,6 +12,7 @@ import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.state.StateStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -97,8 +98,9 @@ public final class SliceBoundaries {
             StageLink fromCombiners) {
         this.placement = placement;
         this.operator = operator;
-        tailEviction = new KeyEviction(plan, BlockInput.ofBatches(slicedInput));
-        combinedEviction = new KeyEviction(plan, new CombinerInput(slicedInput));
+        // Nothing closes these copies, so their logs are in stores that the garbage collector frees.
+        tailEviction = new KeyEviction(plan, BlockInput.ofBatches(slicedInput), StateStore::createUnlimited);
+        combinedEviction = new KeyEviction(plan, new CombinerInput(slicedInput), StateStore::createUnlimited);
         tails = tailEviction.createState();
         combined = combinedEviction.createState();
         initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
@@ -136,7 +138,7 @@ public final class SliceBoundaries {
         int[] keyIds = tailKeyIds.toIntArray();
         routeStates(tailOutbox, tails, keyIds, placement.combinerOffset());
         tails.clearStates(keyIds);
-        tails.compactDictionaries();
+        tails.compactHistories();
         tailKeyIds.clear();
         tails = tailEviction.evictExpiredKeys(tails);
     }
@@ -191,7 +193,7 @@ public final class SliceBoundaries {
             changedKeyIds.addAll(IntArrayList.wrap(keyIds));
         }
 
-        combined.compactDictionaries();
+        combined.compactHistories();
     }
 
     private int[] listOwnedSlicedKeys() {

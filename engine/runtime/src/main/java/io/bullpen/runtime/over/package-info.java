@@ -7,6 +7,8 @@
  *            block --> OperatorKeys             a record per key
  *                      ArgumentSeries           one per argument
  *                        RowHistory             a ring of values per key, for all frames of the argument
+ *                          SealedRows           the older rows of long frames, packed in a log of the state store
+ *                        ExtremeHistory         a monotonic deque per key, for MIN or MAX of long frames
  *                        FrameColumn            one per call; computes the runs that are read
  *                          FrameBounds --> Frames --> FrameFunction
  * </pre>

@@ -89,6 +89,39 @@ class OverOperatorTest {
         assertThat(harness.getOperator().getRetainedBytes()).isLessThan(10_000);
     }
 
+    @Test
+    void packsTheRowsOfALongFrameOutsideItsOwnMemory() {
+        int frameRows = 50_000;
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, frameRows), 0));
+        harness.feedRows(drawRows(new Random(1), 0, 3 * frameRows));
+        harness.finishStep(STEP);
+        assertThat(harness.getOperator().getRetainedBytes()).isBetween(3L * frameRows / 2, 3L * frameRows);
+        assertThat(harness.getOperator().getOwnedBytes()).isLessThan(frameRows);
+    }
+
+    @Test
+    void freesTheRingsThatAllKeysHaveOutgrown() {
+        int keyCount = 2_000;
+        int frameRows = 100;
+        StartedCall call =
+                OverPlans.createCall(AggregateFunction.LAG, INTEGER, new Frame(Frame.Unit.ROWS, frameRows - 1), 0);
+        OperatorHarness<OverOperator> harness = createHarness(new Random(1), List.of(OverPlans.KEY), List.of(call));
+        for (long step = 0; step < frameRows + 10; step++) {
+            long first = step * 7;
+            harness.feedRows(LongStream.range(0, keyCount)
+                    .mapToObj(
+                            key -> Map.<String, Object>of(OverPlans.KEY.name(), "k" + key, INTEGER.name(), first + key))
+                    .toList());
+            List<List<Object>> results = harness.finishStep(STEP);
+            for (int key = 0; key < keyCount; key++) {
+                assertThat(results.get(key).getLast())
+                        .isEqualTo(step < frameRows - 1 ? null : (Object) (first + key - 7L * (frameRows - 1)));
+            }
+        }
+        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(keyCount * (frameRows * 2L * 5 / 4 + 120));
+    }
+
     /** FIRST_VALUE stores what formats 1 to 3 stored for MIN and MAX. */
     @Test
     void buildsDequesFromStoredRows() {

@@ -6,11 +6,15 @@ import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Runs;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Divides consecutive rows into runs, each of which has the rows of one key. */
 public final class KeyRuns {
-    /** Finding the end of a run in a mask costs as much as visiting this many rows. */
-    private static final int MIN_ROWS_PER_RANKED_RUN = 2;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+    /** The elements that arrays by run or by row have beyond their last, so that a vector can be loaded at any index. */
+    public static final int PADDING = INTS.length();
 
     private final Runs longRuns = new Runs();
     private int count;
@@ -19,6 +23,11 @@ public final class KeyRuns {
     private int[] runsByRow = {};
     private int[] wordRanks = {};
     private boolean hasRunsByRow;
+
+    private int[] lengths = {};
+
+    /** Is 0 until it and {@code lengths} are computed. */
+    private int maxLength;
 
     public int getCount() {
         return count;
@@ -59,6 +68,31 @@ public final class KeyRuns {
         return Runs.areLong(count, getRowCount());
     }
 
+    /** Returns the length of each run. */
+    public int[] getLengths() {
+        if (maxLength == 0) {
+            computeLengths();
+        }
+        return lengths;
+    }
+
+    public int getMaxLength() {
+        if (maxLength == 0) {
+            computeLengths();
+        }
+        return maxLength;
+    }
+
+    /** Copies each element of {@code source} to the row of {@code target} that is {@code distance} later in its run, if any. */
+    public void copyWithinRuns(long[] source, int distance, long[] target) {
+        int[] runs = getRunsByRow();
+        int rowCount = getRowCount();
+        for (int row = distance; row < rowCount; row++) {
+            long otherRunMask = ((long) runs[row - distance] - runs[row]) >> 63;
+            target[row] = (target[row] & otherRunMask) | (source[row - distance] & ~otherRunMask);
+        }
+    }
+
     public int[] getRunsByRow() {
         if (!hasRunsByRow) {
             hasRunsByRow = true;
@@ -75,9 +109,10 @@ public final class KeyRuns {
 
     /** Removes all runs, and makes room for {@code capacity} of them. */
     public void reset(int capacity) {
-        starts = IntArrays.grow(starts, capacity + 1, 0);
+        starts = IntArrays.grow(starts, capacity + 1 + PADDING, 0);
         keyIds = IntArrays.grow(keyIds, capacity, 0);
         count = 0;
+        maxLength = 0;
         hasRunsByRow = false;
     }
 
@@ -112,7 +147,9 @@ public final class KeyRuns {
      */
     public void selectRows(KeyRuns source, Origin subset, int skippedCount, int rowCount) {
         reset(source.count);
-        if (rowCount < MIN_ROWS_PER_RANKED_RUN * source.count) {
+        if (rowCount == source.getRowCount()) {
+            copyRuns(source);
+        } else if (!Runs.areLong(source.count, rowCount)) {
             selectByRow(source, subset.readRows(), skippedCount, rowCount);
         } else {
             selectByRank(source, subset.readMask(), skippedCount, rowCount);
@@ -120,18 +157,37 @@ public final class KeyRuns {
     }
 
     private void selectByRow(KeyRuns source, int[] sourceRows, int skippedCount, int rowCount) {
-        runsByRow = IntArrays.grow(runsByRow, rowCount, 0);
+        runsByRow = IntArrays.grow(runsByRow, rowCount + PADDING, 0);
         int[] sourceRuns = source.getRunsByRow();
+        int[] rowRuns = runsByRow;
+        int[] runStarts = starts;
         int previousRun = -1;
+        int nextRun = 0;
         for (int row = 0; row < rowCount; row++) {
             int sourceRun = sourceRuns[sourceRows[skippedCount + row]];
-            runsByRow[row] = (previousRun - sourceRun) >>> 31;
+            runStarts[nextRun] = row;
+            nextRun += (previousRun - sourceRun) >>> 31;
+            rowRuns[row] = nextRun - 1;
             previousRun = sourceRun;
         }
-        count = replaceFlagsByRuns(runsByRow, rowCount, starts);
+        count = nextRun;
+        runStarts[count] = rowCount;
         hasRunsByRow = true;
-        for (int run = 0; run < count; run++) {
-            keyIds[run] = source.keyIds[sourceRuns[sourceRows[skippedCount + starts[run]]]];
+        int[] sourceKeyIds = source.keyIds;
+        int[] runKeyIds = keyIds;
+        for (int run = 0; run < nextRun; run++) {
+            runKeyIds[run] = sourceKeyIds[sourceRuns[sourceRows[skippedCount + runStarts[run]]]];
+        }
+    }
+
+    private void copyRuns(KeyRuns source) {
+        count = source.count;
+        System.arraycopy(source.starts, 0, starts, 0, count + 1);
+        System.arraycopy(source.keyIds, 0, keyIds, 0, count);
+        if (!areLong()) {
+            runsByRow = IntArrays.grow(runsByRow, getRowCount() + PADDING, 0);
+            System.arraycopy(source.getRunsByRow(), 0, runsByRow, 0, getRowCount());
+            hasRunsByRow = true;
         }
     }
 
@@ -160,8 +216,22 @@ public final class KeyRuns {
         count = next;
     }
 
+    private void computeLengths() {
+        lengths = IntArrays.grow(lengths, count + PADDING, 0);
+        for (int run = 0; run < count; run += INTS.length()) {
+            IntVector.fromArray(INTS, starts, run + 1)
+                    .sub(IntVector.fromArray(INTS, starts, run))
+                    .intoArray(lengths, run);
+        }
+        int max = 0;
+        for (int run = 0; run < count; run++) {
+            max = Math.max(max, lengths[run]);
+        }
+        maxLength = max;
+    }
+
     private int[] clearRunsByRow(int rowCount) {
-        runsByRow = IntArrays.grow(runsByRow, rowCount, 0);
+        runsByRow = IntArrays.grow(runsByRow, rowCount + PADDING, 0);
         Arrays.fill(runsByRow, 0, rowCount, 0);
         return runsByRow;
     }

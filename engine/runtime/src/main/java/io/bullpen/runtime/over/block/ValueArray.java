@@ -40,6 +40,11 @@ public final class ValueArray {
         return wide ? highWords : words;
     }
 
+    /** Returns the low words for the index 0, and the high words for 1. */
+    public long[] getLane(int index) {
+        return index == 0 ? words : highWords;
+    }
+
     public boolean isNull(int index) {
         return getLeadingWords()[index] == NULL_WORD;
     }
@@ -54,6 +59,11 @@ public final class ValueArray {
         wide = hasHighWords;
         words = LongArrays.grow(words, capacity, 0);
         highWords = LongArrays.grow(highWords, wide ? capacity : 0, 0);
+    }
+
+    /** Makes room for {@code capacity} values of an array that is not wide, and keeps the present ones. */
+    public void reserveWords(int capacity) {
+        words = LongArrays.grow(words, capacity);
     }
 
     /** Gives the first {@code count} values high words, unless they have them. */
@@ -117,10 +127,11 @@ public final class ValueArray {
         }
     }
 
-    /** Sets all words of the first {@code count} values to {@code word}. */
-    public void fillWords(int count, long word) {
-        Arrays.fill(words, 0, count, word);
-        Arrays.fill(highWords, 0, wide ? count : 0, word);
+    public void fillNulls(int index, int count) {
+        Arrays.fill(words, index, index + count, NULL_WORD);
+        if (wide) {
+            Arrays.fill(highWords, index, index + count, NULL_WORD);
+        }
     }
 
     private static boolean hasPresentNullWord(Vector source, int count) {

@@ -6,13 +6,14 @@ import io.bullpen.data.TypeKind;
 /**
  * Bounds of the values of some {@link ValueArray}s, other than NULLs.
  *
- * @param wordBits the most bits in the absolute value of a low word
- * @param highWordBits the same for the high words of wide arrays, or -1 if none is wide
+ * @param minWord at most the least low word, and greater than {@code maxWord} if there is none
+ * @param highWordBits the most bits in the absolute value of a high word of a wide array, or -1 if none is wide
  * @param minExponent at most the binary exponent of every double other than zero
  * @param maxExponent at least the binary exponent of every double
  */
-public record ValueBounds(int wordBits, int highWordBits, int minExponent, int maxExponent) {
-    public static final ValueBounds EMPTY = new ValueBounds(0, -1, Double.MAX_EXPONENT + 1, Double.MIN_EXPONENT - 1);
+public record ValueBounds(long minWord, long maxWord, int highWordBits, int minExponent, int maxExponent) {
+    public static final ValueBounds EMPTY =
+            new ValueBounds(Long.MAX_VALUE, Long.MIN_VALUE, -1, Double.MAX_EXPONENT + 1, Double.MIN_EXPONENT - 1);
 
     /** Returns the bounds of the first {@code count} of {@code values}, which have {@code type}. */
     public static ValueBounds measureValues(ValueArray values, int count, SqlType type) {
@@ -25,11 +26,24 @@ public record ValueBounds(int wordBits, int highWordBits, int minExponent, int m
             minMagnitude = Math.min(minMagnitude, (words[i] - 1) & Long.MAX_VALUE);
             maxMagnitude = Math.max(maxMagnitude, words[i] & Long.MAX_VALUE);
         }
+        long minPredecessor = Long.MAX_VALUE;
+        long maxWord = Long.MIN_VALUE;
+        for (int i = 0; i < count; i++) {
+            // Subtracting 1 turns NULL into the greatest word.
+            minPredecessor = Math.min(minPredecessor, words[i] - 1);
+            maxWord = Math.max(maxWord, words[i]);
+        }
         return new ValueBounds(
-                countMagnitudeBits(words, count),
+                maxWord == ValueArray.NULL_WORD ? Long.MAX_VALUE : minPredecessor + 1,
+                maxWord,
                 values.isWide() ? countMagnitudeBits(values.getLeadingWords(), count) : -1,
                 Math.getExponent(Double.longBitsToDouble(minMagnitude)),
                 Math.getExponent(Double.longBitsToDouble(maxMagnitude)));
+    }
+
+    /** Returns the most bits in the absolute value of a low word. */
+    public int getWordBits() {
+        return minWord > maxWord ? 0 : Long.SIZE - Long.numberOfLeadingZeros(Math.max(-minWord, maxWord));
     }
 
     /** Returns false if no double so far has differed from zero. */
@@ -39,14 +53,16 @@ public record ValueBounds(int wordBits, int highWordBits, int minExponent, int m
 
     public ValueBounds uniteWith(ValueBounds other) {
         return new ValueBounds(
-                Math.max(wordBits, other.wordBits),
+                Math.min(minWord, other.minWord),
+                Math.max(maxWord, other.maxWord),
                 Math.max(highWordBits, other.highWordBits),
                 Math.min(minExponent, other.minExponent),
                 Math.max(maxExponent, other.maxExponent));
     }
 
-    public boolean includes(ValueBounds other) {
-        return wordBits >= other.wordBits
+    /** Returns true if no value within {@code other} needs more bits than one within these bounds. */
+    public boolean coversMagnitudes(ValueBounds other) {
+        return getWordBits() >= other.getWordBits()
                 && highWordBits >= other.highWordBits
                 && minExponent <= other.minExponent
                 && maxExponent >= other.maxExponent;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the frame and the start time of one call to the runs of the current block. */
 public final class FrameBounds {
+    private final Frame frame;
     private final boolean unbounded;
     /** The size of a full ROWS frame. */
     private final int rowLimit;
@@ -34,6 +35,7 @@ public final class FrameBounds {
             ArgumentValues argument,
             CallStart start,
             Supplier<Frames> frameBuffer) {
+        this.frame = frame;
         this.range = range;
         this.extremeFrame = extremeFrame;
         this.argument = argument;
@@ -125,7 +127,7 @@ public final class FrameBounds {
 
     private Frames resetFrames() {
         Frames frames = frameBuffer.get();
-        frames.reset(argument, rowLimit, range != null ? range.getSizes() : null);
+        frames.reset(argument, frame, rowLimit, range != null ? range.getSizes() : null);
         return frames;
     }
 

@@ -1,16 +1,15 @@
 package io.bullpen.runtime.over.frame;
 
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingEntries;
 import io.bullpen.runtime.over.history.RingList;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.history.RunCursor;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,9 @@ public final class Frames {
     private ValueArray values = selectedValues;
     private RingList rings = selectedRings;
     private int rowLimit;
+
+    /** Identifies the start of the frames to the history. */
+    private Object frame = "";
     /** Is true if the start time of the call may make a frame smaller than its element of {@code rangeSizes}. */
     private boolean shortened;
 
@@ -79,29 +81,26 @@ public final class Frames {
     }
 
     public RunCursor createCursor() {
-        return getHistory().createCursor(runs, rings, values);
+        return getHistory().createCursor(runs, rings, values, frame);
     }
 
-    /** Loads the oldest values of each previous frame into the cache, at most as many as {@code countOfRun} returns. */
-    public void prefetchOldestValues(IntUnaryOperator countOfRun) {
-        RowHistory history = getHistory();
-        RingEntries ranges = history.beginRanges(rings);
-        for (int run = 0; run < runs.getCount(); run++) {
-            int count = Math.min(previousSizes[run], countOfRun.applyAsInt(run));
-            ranges.setRange(run, previousSizes[run], count, 0);
-        }
-        history.prefetchValues(rings, ranges);
+    /** Returns a cursor over the whole block of another argument of the call. */
+    public RunCursor createBlockCursor(ArgumentValues other) {
+        return other.getHistory()
+                .createCursor(other.getKeys().getRuns(), other.getBlockRings(), other.getBlock(), frame);
     }
 
-    /** Returns the values of the frame that precedes {@code run}. */
-    public ValueArray loadPreviousFrame(int run) {
-        int size = previousSizes[run];
-        loadedValues.reset(size, values.isWide());
-        RunCursor cursor = createCursor();
+    /** Loads the oldest values of each previous frame into the cache. */
+    public void prefetchOldestValues() {
+        getHistory().prefetchValues(runs, rings, previousSizes, Integer.MAX_VALUE, frame);
+    }
+
+    /** Returns {@code count} values of the frame that precedes {@code run}, from the index {@code first}. */
+    public ValueArray loadPreviousValues(int run, int first, int count) {
+        loadedValues.reset(count, values.isWide());
+        RunCursor cursor = getHistory().createCursor(runs, rings, values, null);
         cursor.seekRun(run);
-        for (int i = 0; i < size; i++) {
-            cursor.copyValue(runs.getStart(run) - size + i, loadedValues, i);
-        }
+        cursor.copyValues(runs.getStart(run) - previousSizes[run] + first, count, loadedValues, 0);
         return loadedValues;
     }
 
@@ -110,25 +109,9 @@ public final class Frames {
         return rowLimit;
     }
 
-    /** Lists the values of the history that rows displace from their ROWS frames. The indexes of the result are those rows. */
-    public RingEntries listDisplacedValues(ValueArray target) {
-        RingEntries ranges = selectPrecedingValues(rowLimit);
-        target.reset(runs.getRowCount(), values.isWide());
-        getHistory().listValues(rings, ranges, target);
-        return ranges;
-    }
-
-    /** Returns the value that is {@code distance} before each row, or NULL. The distance is at most that of a ROWS frame. */
+    /** Returns the value that is {@code distance} before each row, or NULL. The distance is at most the size of a ROWS frame. */
     public ValueArray loadPrecedingValues(int distance) {
-        loadedValues.reset(runs.getRowCount(), values.isWide());
-        loadedValues.fillWords(runs.getRowCount(), ValueArray.NULL_WORD);
-        getHistory().loadValues(rings, selectPrecedingValues(distance), loadedValues);
-        for (int run = 0; run < runs.getCount(); run++) {
-            if (runs.getLength(run) > distance) {
-                loadedValues.copyValues(
-                        values, runs.getStart(run), runs.getStart(run) + distance, runs.getLength(run) - distance);
-            }
-        }
+        getHistory().loadPrecedingValues(runs, rings, values, distance, previousSizes, frame, loadedValues);
         return loadedValues;
     }
 
@@ -139,27 +122,23 @@ public final class Frames {
      */
     public ValueArray loadLeavingValues(int[] leavingEnds) {
         countLeavingValues(leavingEnds);
-        RowHistory history = getHistory();
+        prefetchOldestValues();
         loadedValues.reset(leavingEnds[runs.getRowCount() - 1], values.isWide());
-        RingEntries ranges = history.beginRanges(rings);
+        RunCursor cursor = createCursor();
         int index = 0;
         for (int run = 0; run < runs.getCount(); run++) {
             int count = leavingEnds[runs.getEnd(run) - 1] - index;
-            int loadedCount = Math.min(count, previousSizes[run]);
-            ranges.setRange(run, previousSizes[run], loadedCount, index);
-            if (count > loadedCount) {
-                loadedValues.copyValues(values, runs.getStart(run), index + loadedCount, count - loadedCount);
-            }
+            cursor.seekRun(run);
+            cursor.copyValues(runs.getStart(run) - previousSizes[run], count, loadedValues, index);
             index += count;
         }
-        history.loadValues(rings, ranges, loadedValues);
         return loadedValues;
     }
 
     /** Returns the first value of each row's bounded frame. */
     public ValueArray loadFirstValues() {
         int[] sizes = computeSizes();
-        prefetchOldestValues(runs::getLength);
+        prefetchOldestValues();
         loadedValues.reset(runs.getRowCount(), values.isWide());
         RunCursor cursor = createCursor();
         for (int run = 0; run < runs.getCount(); run++) {
@@ -177,16 +156,17 @@ public final class Frames {
     }
 
     /** Describes the whole block, apart from the previous sizes. */
-    void reset(ArgumentValues blockArgument, int frameRowLimit, int @Nullable [] blockRangeSizes) {
+    void reset(ArgumentValues blockArgument, Frame callFrame, int frameRowLimit, int @Nullable [] blockRangeSizes) {
         shortened = true;
         blockRuns = null;
         argument = blockArgument;
+        frame = callFrame;
         rowLimit = frameRowLimit;
         rangeSizes = blockRangeSizes;
         runs = blockArgument.getKeys().getRuns();
         rings = blockArgument.getBlockRings();
         values = blockArgument.getBlock();
-        previousSizes = IntArrays.grow(previousSizes, runs.getCount(), 0);
+        previousSizes = IntArrays.grow(previousSizes, runs.getCount() + KeyRuns.PADDING, 0);
     }
 
     /** Notes that the call sees all rows of its RANGE frames. */
@@ -235,18 +215,5 @@ public final class Frames {
             count += leavingEnds[row];
             leavingEnds[row] = count;
         }
-    }
-
-    /** Selects the values of the history that are {@code distance} before a row, for the index of that row. */
-    private RingEntries selectPrecedingValues(int distance) {
-        RowHistory history = getHistory();
-        RingEntries ranges = history.beginRanges(rings);
-        for (int run = 0; run < runs.getCount(); run++) {
-            int retainedCount = Math.min(previousSizes[run], distance);
-            int missingCount = distance - retainedCount;
-            int count = Math.max(Math.min(runs.getLength(run), distance) - missingCount, 0);
-            ranges.setRange(run, retainedCount, count, runs.getStart(run) + missingCount);
-        }
-        return ranges;
     }
 }

@@ -2,21 +2,21 @@ package io.bullpen.runtime.over.frame;
 
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingEntries;
 import io.bullpen.runtime.over.history.RingList;
 import io.bullpen.runtime.over.history.RunCursor;
 import io.bullpen.runtime.over.key.KeyRecords;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sizes of the RANGE frames of one length in the current block, without the peers that follow each row. */
 public final class RangeFrameSizes {
-    private static final int MAX_PREFETCHED_COUNT = 64;
+
     private static final int MIN_LONG_RUN_LENGTH = 16;
+    private static final int MAX_COPIED_COUNT = 64;
 
     /** The number of times that {@link #searchLongRun} compares with each row. */
     private static final int LOOKAHEAD_COUNT = 4;
@@ -38,7 +38,7 @@ public final class RangeFrameSizes {
         int[] sizes = {};
         int[] previousSizes = {};
         int[] lastSizes = {};
-        long[] leavingTimes = {};
+        final ValueArray leavingTimes = new ValueArray();
     }
 
     RangeFrameSizes(long precedingNanos, @Nullable WindowGrid windows, ArgumentValues times) {
@@ -81,7 +81,7 @@ public final class RangeFrameSizes {
         borrowed.previousSizes = IntArrays.grow(borrowed.previousSizes, runs.getCount(), 0);
         borrowed.lastSizes = IntArrays.grow(borrowed.lastSizes, runs.getCount(), 0);
         loadPreviousSizes(runs, borrowed.previousSizes);
-        RunCursor cursor = times.getHistory().createCursor(runs, times.getBlockRings(), times.getBlock());
+        RunCursor cursor = times.getHistory().createCursor(runs, times.getBlockRings(), times.getBlock(), this);
         long[] blockTimes = times.getBlock().getWords();
         int[] sizes = borrowed.sizes;
         for (int run = 0; run < runs.getCount(); run++) {
@@ -137,16 +137,16 @@ public final class RangeFrameSizes {
     /** Returns the times from the position {@code start} that leave a frame of the run, and at least {@link #LOOKAHEAD_COUNT} that stay. */
     private long[] copyLeavingTimes(RunCursor cursor, int start, int endRow) {
         long lastTime = cursor.getWord(endRow - 1);
-        int end = start;
-        while (lastTime - cursor.getWord(end) > precedingNanos) {
-            end = Math.min(end + MIN_LONG_RUN_LENGTH, endRow - 1);
-        }
-        int count = end - start;
-        Buffers borrowed = buffers.get();
-        borrowed.leavingTimes = LongArrays.grow(borrowed.leavingTimes, count + LOOKAHEAD_COUNT, 0);
-        cursor.copyWords(start, count, borrowed.leavingTimes);
-        Arrays.fill(borrowed.leavingTimes, count, count + LOOKAHEAD_COUNT, lastTime);
-        return borrowed.leavingTimes;
+        ValueArray leavingTimes = buffers.get().leavingTimes;
+        int count = 0;
+        do {
+            int addedCount = Math.min(Math.clamp(count, MIN_LONG_RUN_LENGTH, MAX_COPIED_COUNT), endRow - start - count);
+            leavingTimes.reserveWords(count + addedCount + LOOKAHEAD_COUNT);
+            cursor.copyValues(start + count, addedCount, leavingTimes, count);
+            count += addedCount;
+        } while (lastTime - leavingTimes.getWords()[count - 1] > precedingNanos);
+        Arrays.fill(leavingTimes.getWords(), count, count + LOOKAHEAD_COUNT, lastTime);
+        return leavingTimes.getWords();
     }
 
     /** A row waits for one group of independent loads, where {@link #searchShortRun} has two dependent ones on average. */
@@ -165,16 +165,14 @@ public final class RangeFrameSizes {
         }
     }
 
-    /** Also loads the times that will probably leave those frames into the cache. The hardware prefetches longer ranges. */
+    /** Also loads the times that will probably leave those frames into the cache.  */
     private void loadPreviousSizes(KeyRuns runs, int[] previousSizes) {
         RingList rings = times.getBlockRings();
-        RingEntries ranges = times.getHistory().beginRanges(rings);
+
         for (int run = 0; run < runs.getCount(); run++) {
             int lastSize = (int) records.getField(runs.getKeyId(run), lastSizeField);
-            int size = lastSize > 0 ? lastSize : rings.getSizes()[run];
-            previousSizes[run] = size;
-            ranges.setRange(run, size, Math.min(size, Math.min(runs.getLength(run) + 1, MAX_PREFETCHED_COUNT)), 0);
+            previousSizes[run] = lastSize > 0 ? lastSize : rings.getSizes()[run];
         }
-        times.getHistory().prefetchValues(rings, ranges);
+        times.getHistory().prefetchValues(runs, rings, previousSizes, Integer.MAX_VALUE, this);
     }
 }

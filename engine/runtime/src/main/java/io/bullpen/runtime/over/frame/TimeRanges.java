@@ -8,6 +8,7 @@ import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.history.HistoryCodec;
+import io.bullpen.runtime.over.history.Retention;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
@@ -33,8 +34,8 @@ public final class TimeRanges {
 
     public TimeRanges(OperatorKeys keys, BlockInput input) {
         this.keys = keys;
-        history = new RowHistory(keys, 0, true);
-        times = new ArgumentValues(PhysicalOperator.TIME, input, keys, history);
+        times = new ArgumentValues(PhysicalOperator.TIME, input, keys, new Retention(0, 0, true));
+        history = times.getHistory();
         codec = new HistoryCodec(times);
     }
 
@@ -114,8 +115,8 @@ public final class TimeRanges {
         history.trimKey(keyId, 0);
     }
 
-    public long getRetainedBytes() {
-        return history.getRetainedBytes();
+    public RowHistory getHistory() {
+        return history;
     }
 
     private void findLastPeers(KeyRuns runs, long[] blockTimes) {

@@ -130,7 +130,9 @@ public final class AccumulatorTable extends FrameFunction {
     private void slideFrames(Frames frames, @Nullable Vector results) {
         KeyRuns runs = frames.getRuns();
         int[] sizes = frames.computeSizes();
-        frames.prefetchOldestValues(runs::getLength);
+        if (arguments.getFirst().hasValues()) {
+            frames.prefetchOldestValues();
+        }
         ArgumentCursor cursor = new ArgumentCursor(frames, arguments);
         for (int run = 0; run < runs.getCount(); run++) {
             int firstRow = runs.getStart(run);

@@ -26,9 +26,7 @@ final class ArgumentCursor {
         ArgumentValues last = arguments.getLast();
         blockRuns = last.getKeys().getRuns();
         first = frames.createCursor();
-        second = arguments.size() > 1
-                ? last.getHistory().createCursor(blockRuns, last.getBlockRings(), last.getBlock())
-                : null;
+        second = arguments.size() > 1 ? frames.createBlockCursor(last) : null;
     }
 
     void seekRun(int run) {

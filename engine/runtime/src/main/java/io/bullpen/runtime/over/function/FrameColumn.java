@@ -44,7 +44,7 @@ public final class FrameColumn implements ColumnReader {
     /** Is positive if most recent rows were in blocks that were read in full. Then no run is computed separately. */
     private int readBalance;
 
-    /** Creates a column. If {@code sharesRecords}, any sums are fields of the operator's key records, which saves cache misses. */
+    /** Creates a column. If {@code sharesRecords}, or once most rows are read, any sums are fields of the operator's key records. */
     public FrameColumn(
             OverCall call,
             List<ArgumentValues> arguments,
@@ -61,7 +61,7 @@ public final class FrameColumn implements ColumnReader {
                 && argument.getType().precision() > Decimals.MAX_WORD_DIGITS;
         runBuffer = keys.getBorrower().bindIndexArray();
         runResults = new RunResults(argument, call.aggregate().type());
-        functionFactory = () -> FrameFunction.create(call, arguments, bounds, sharesRecords);
+        functionFactory = () -> FrameFunction.create(call, arguments, bounds, sharesRecords || readBalance > 0);
         function = functionFactory.get();
     }
 
@@ -71,7 +71,7 @@ public final class FrameColumn implements ColumnReader {
     }
 
     public void beginBlock() {
-        if (!function.isApplicable()) {
+        if (!function.isApplicable() || (readBalance > 0 && function.hasOwnRecords() && function.tracksAnyKey())) {
             function.releaseFields();
             function = functionFactory.get();
         }

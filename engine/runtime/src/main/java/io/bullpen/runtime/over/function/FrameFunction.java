@@ -68,6 +68,11 @@ abstract class FrameFunction {
         return true;
     }
 
+    /** Returns true if the function would cause fewer cache misses with its fields in the operator's key records. */
+    boolean hasOwnRecords() {
+        return false;
+    }
+
     /** Frees the function's part of the key records, after which it must not be used. */
     void releaseFields() {}
 

@@ -48,13 +48,14 @@ final class SlidingExtreme extends FrameFunction {
 
     private final Supplier<ValueArray> extremeBuffer;
     private final Supplier<Vector> resultBuffer;
-    private final long[] chunkWords = new long[CHUNK_LENGTH];
+    private final ValueArray chunk = new ValueArray();
     private long[][] states = {};
     private long[] untrackedState = {0, 0, 0, ValueArray.NULL_WORD, 0};
     private long stateBytes;
 
     SlidingExtreme(AggregateFunction function, ArgumentValues argument) {
         this.argument = argument;
+        chunk.reset(CHUNK_LENGTH, false);
         comparesDoubles = argument.getType().kind() == TypeKind.DOUBLE;
         negationMask = function == AggregateFunction.MIN ? -1 : 0;
         extremeBuffer = argument.getKeys().getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
@@ -77,7 +78,7 @@ final class SlidingExtreme extends FrameFunction {
         int[] sizes = frames.computeSizes();
         ValueArray extremes = extremeBuffer.get();
         extremes.reset(runs.getRowCount(), false);
-        frames.prefetchOldestValues(run -> tracksKey(runs.getKeyId(run)) ? 0 : MIN_TRACKED_SIZE);
+        frames.prefetchOldestValues();
         stateBytes -= measureStates(runs);
         RunCursor cursor = frames.createCursor();
         for (int run = 0; run < runs.getCount(); run++) {
@@ -145,9 +146,9 @@ final class SlidingExtreme extends FrameFunction {
         long topRank = ValueArray.NULL_WORD;
         for (int chunkEnd = end; chunkEnd > start; chunkEnd -= CHUNK_LENGTH) {
             int count = Math.min(CHUNK_LENGTH, chunkEnd - start);
-            cursor.copyWords(chunkEnd - count, count, chunkWords);
+            cursor.copyValues(chunkEnd - count, count, chunk, 0);
             for (int i = findGreaterRank(count, topRank); i >= 0; i = findGreaterRank(i, topRank)) {
-                topRank = toRank(chunkWords[i]);
+                topRank = toRank(chunk.getWords()[i]);
                 top += ENTRY_WORDS;
                 result = LongArrays.grow(result, top + ENTRY_WORDS);
                 result[top] = topRank;
@@ -158,10 +159,10 @@ final class SlidingExtreme extends FrameFunction {
         return result;
     }
 
-    /** Returns the last index below {@code end} of {@code chunkWords} whose rank exceeds {@code rank}, or -1. */
+    /** Returns the last index below {@code end} of {@code chunk} whose rank exceeds {@code rank}, or -1. */
     private int findGreaterRank(int end, long rank) {
         int index = end - 1;
-        while (index >= 0 && toRank(chunkWords[index]) <= rank) {
+        while (index >= 0 && toRank(chunk.getWords()[index]) <= rank) {
             index--;
         }
         return index;

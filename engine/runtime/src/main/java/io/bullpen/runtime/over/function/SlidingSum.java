@@ -12,7 +12,6 @@ import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RingEntries;
 import io.bullpen.runtime.over.key.KeyRecords;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * one pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when read.
  */
 final class SlidingSum extends FrameFunction implements ColumnReader {
+    /** A frame is summed in pieces of this many rows, which stay in the cache. */
+    private static final int PIECE_ROWS = 1 << 10;
+
     private final AggregateCall call;
     private final ArgumentValues argument;
     private final FrameBounds bounds;
@@ -47,8 +49,9 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     private @Nullable Estimates estimates;
 
     private static final class Scratch {
-        final ValueArray values = new ValueArray();
+
         final SumDigits digits = new SumDigits();
+        final SumDigits runSums = new SumDigits();
         int[] leavingEnds = {};
     }
 
@@ -73,7 +76,7 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     @Override
     boolean isApplicable() {
         ValueBounds valueBounds = argument.getHistory().getBounds();
-        if (checkedBounds.includes(valueBounds) && checkedSize == bounds.getMaxSize()) {
+        if (checkedBounds.coversMagnitudes(valueBounds) && checkedSize == bounds.getMaxSize()) {
             return true;
         }
         checkedBounds = valueBounds;
@@ -84,6 +87,19 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
     @Override
     void releaseFields() {
         Arrays.stream(digitFields).forEach(records::releaseField);
+    }
+
+    @Override
+    void removeKey(int keyId) {
+        if (tracksKey(keyId)) {
+            super.removeKey(keyId);
+            records.setField(keyId, digitFields[0], 0);
+        }
+    }
+
+    @Override
+    boolean hasOwnRecords() {
+        return records.equals(ownRecords);
     }
 
     @Override
@@ -98,18 +114,27 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         hasResults = false;
         estimates = null;
         Scratch scratch = scratchBuffer.get();
-        trackKeys(frames, scratch.digits);
+        loadPreviousSums(frames, scratch);
         SumDigits sums = sumBuffer.get();
-        format.splitValues(frames.getValues(), rowCount, sums);
         if (frames.isRange()) {
+            format.splitValues(frames.getValues(), rowCount, sums);
             subtractLeavingValues(frames, scratch, sums);
         } else {
-            subtractDisplacedValues(frames, scratch, sums);
+            // Each row displaces one value from a full ROWS frame.
+            format.splitDifferences(
+                    frames.getValues(),
+                    frames.loadPrecedingValues(frames.getRowLimit()),
+                    rowCount,
+                    sums,
+                    scratch.digits);
+        }
+        for (int digit = 0; digit < digitFields.length; digit++) {
+            long[] runSums = scratch.runSums.getLane(digit);
+            accumulateChanges(runs, runSums, sums.getLane(digit));
+            flipSigns(runSums, runs.getCount());
+            records.scatterField(runSums, runs.getKeyIds(), runs.getCount(), digitFields[digit]);
         }
         scratchBorrower.returnBuffers();
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            accumulateChanges(runs, digitFields[digit], sums.getLane(digit));
-        }
         return this;
     }
 
@@ -145,55 +170,45 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         return estimates;
     }
 
-    private void trackKeys(Frames frames, SumDigits scratch) {
+    /** Loads the sum of the frame before each run, and computes those of the keys that are not tracked. */
+    private void loadPreviousSums(Frames frames, Scratch scratch) {
         KeyRuns runs = frames.getRuns();
-        for (int run = findRun(runs, 0, /* tracked= */ false);
-                run < runs.getCount();
-                run = findRun(runs, run + 1, /* tracked= */ false)) {
-            sumPreviousFrame(frames, run, scratch);
+        int[] keyIds = runs.getKeyIds();
+        int runCount = runs.getCount();
+        if (records.size() < argument.getKeys().size()) {
+            records.reserveKeys(Arrays.stream(keyIds, 0, runCount).max().orElse(0) + 1);
+        }
+        boolean hasUntrackedKeys = false;
+        for (int digit = digitFields.length - 1; digit >= 0; digit--) {
+            long[] sums = scratch.runSums.reserveLane(digit, runCount);
+            records.gatherField(keyIds, runCount, digitFields[digit], sums);
+            hasUntrackedKeys = flipSigns(sums, runCount);
+        }
+        long[] lowerSums = scratch.runSums.getLane(0);
+        for (int run = 0; hasUntrackedKeys && run < runCount; run++) {
+            if (lowerSums[run] == Long.MIN_VALUE) {
+                sumPreviousFrame(frames, run, scratch);
+            }
         }
     }
 
-    private void sumPreviousFrame(Frames frames, int run, SumDigits scratch) {
-        int keyId = frames.getRuns().getKeyId(run);
+    private void sumPreviousFrame(Frames frames, int run, Scratch scratch) {
         int size = frames.getPreviousSizes()[run];
-        trackKey(keyId);
-        records.reserveKeys(keyId + 1);
-        if (size > 0) {
-            format.splitValues(frames.loadPreviousFrame(run), size, scratch);
-        }
+        trackKey(frames.getRuns().getKeyId(run));
         for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] lane = scratch.getLane(digit);
-            long sum = 0;
-            for (int i = 0; i < size; i++) {
-                sum += lane[i];
+            scratch.runSums.getLane(digit)[run] = 0;
+        }
+        for (int first = 0; first < size; first += PIECE_ROWS) {
+            int count = Math.min(PIECE_ROWS, size - first);
+            format.splitValues(frames.loadPreviousValues(run, first, count), count, scratch.digits);
+            for (int digit = 0; digit < digitFields.length; digit++) {
+                long[] lane = scratch.digits.getLane(digit);
+                long sum = 0;
+                for (int i = 0; i < count; i++) {
+                    sum += lane[i];
+                }
+                scratch.runSums.getLane(digit)[run] += sum;
             }
-            records.setField(keyId, digitFields[digit], sum);
-        }
-    }
-
-    /** Each row displaces one value from a full ROWS frame, which is in the block or in the history. */
-    private void subtractDisplacedValues(Frames frames, Scratch scratch, SumDigits changes) {
-        RingEntries displaced = frames.listDisplacedValues(scratch.values);
-        format.splitValues(scratch.values, displaced.getCount(), scratch.digits);
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] lane = changes.getLane(digit);
-            subtractWithinRuns(frames.getRuns(), frames.getRowLimit(), lane);
-            displaced.subtractAtIndexes(scratch.digits.getLane(digit), lane);
-        }
-    }
-
-    private static void subtractWithinRuns(KeyRuns runs, int distance, long[] lane) {
-        for (int run = 0; run < runs.getCount(); run++) {
-            if (runs.getLength(run) > distance) {
-                subtractPreceding(runs.getStart(run) + distance, runs.getEnd(run), distance, lane);
-            }
-        }
-    }
-
-    private static void subtractPreceding(int firstRow, int endRow, int distance, long[] lane) {
-        for (int row = endRow - 1; row >= firstRow; row--) {
-            lane[row] -= lane[row - distance];
         }
     }
 
@@ -222,38 +237,36 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-    /** Replaces the change at each row by the sum of its frame, and updates {@code field} of the keys. */
-    private void accumulateChanges(KeyRuns runs, int field, long[] lane) {
-        for (int run = 0; run < runs.getCount(); run++) {
-            lane[runs.getStart(run)] += records.getField(runs.getKeyId(run), field);
+    /** Replaces the change at each row by the sum of its frame, and advances {@code runSums} to the end of each run. */
+    private static void accumulateChanges(KeyRuns runs, long[] runSums, long[] lane) {
+        if (!runs.areLong()) {
+            int[] runsByRow = runs.getRunsByRow();
+            int count = runs.getRowCount();
+            for (int row = 0; row < count; row++) {
+                long sum = runSums[runsByRow[row]] + lane[row];
+                runSums[runsByRow[row]] = sum;
+                lane[row] = sum;
+            }
+            return;
         }
-        if (runs.areLong()) {
-            accumulateByRun(runs, lane);
-        } else {
-            accumulateByRow(runs.getRunsByRow(), rowCount, lane);
-        }
-        for (int run = 0; run < runs.getCount(); run++) {
-            records.setField(runs.getKeyId(run), field, lane[runs.getEnd(run) - 1]);
-        }
-    }
-
-    private static void accumulateByRun(KeyRuns runs, long[] lane) {
         for (int run = 0; run < runs.getCount(); run++) {
             int end = runs.getEnd(run);
-            long sum = 0;
+            long sum = runSums[run];
             for (int row = runs.getStart(run); row < end; row++) {
                 sum += lane[row];
                 lane[row] = sum;
             }
+            runSums[run] = sum;
         }
     }
 
-    private static void accumulateByRow(int[] runsByRow, int rowCount, long[] lane) {
-        long sum = lane[0];
-        for (int row = 1; row < rowCount; row++) {
-            long sameRunMask = runsByRow[row] - runsByRow[row - 1] - 1L;
-            sum = (sum & sameRunMask) + lane[row];
-            lane[row] = sum;
+    /** Flips the sign bits, so that the 0 of a new record is a digit that hardly any frame has. Returns true if one is 0. */
+    private static boolean flipSigns(long[] words, int count) {
+        long zeroBits = 0;
+        for (int i = 0; i < count; i++) {
+            zeroBits |= (words[i] - 1) & ~words[i];
+            words[i] ^= Long.MIN_VALUE;
         }
+        return zeroBits < 0;
     }
 }

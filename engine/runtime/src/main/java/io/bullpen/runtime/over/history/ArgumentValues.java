@@ -12,6 +12,7 @@ import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.block.ValueReader;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.ValueDomain;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,9 @@ public final class ArgumentValues {
     private final ColumnBuffer strings;
 
     /** Creates the values of {@code argument}, which is null for {@code COUNT(*)}. */
-    public ArgumentValues(@Nullable Expression argument, BlockInput input, OperatorKeys keys, RowHistory history) {
+    public ArgumentValues(@Nullable Expression argument, BlockInput input, OperatorKeys keys, Retention retention) {
         this.keys = keys;
-        this.history = history;
+        history = new RowHistory(keys, retention, argument != null);
         type = argument == null ? SqlType.BIGINT : argument.type();
 
         block = keys.getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
@@ -68,12 +69,12 @@ public final class ArgumentValues {
         int rowCount = keys.getRuns().getRowCount();
         if (reader == null) {
             getBlock().reset(rowCount, false);
-            getBlock().fillWords(rowCount, 0);
+            Arrays.fill(getBlock().getWords(), 0, rowCount, 0);
             return;
         }
         ValueBounds bounds = reader.readValues(rowCount, getBlock());
         // Rows that the filters have removed must not widen the history.
-        if (bounds == null || !history.getBounds().includes(bounds)) {
+        if (bounds == null || !history.covers(bounds)) {
             bounds = ValueBounds.measureValues(getBlock(), rowCount, type);
         }
         history.admitValues(getBlock(), rowCount, bounds);
@@ -81,7 +82,7 @@ public final class ArgumentValues {
 
     /** Appends the block to the history, as by {@link RowHistory#appendRuns}. */
     public void finishBlock(int @Nullable [] rangeSizes) {
-        history.appendRuns(keys.getRuns(), getBlockRings(), hasValues() ? getBlock() : null, rangeSizes);
+        history.appendRuns(keys.getRuns(), getBlockRings(), getBlock(), rangeSizes);
     }
 
     /** Returns a supplier of a vector with the values' dictionary, which is valid until the end of the block. */
@@ -101,8 +102,8 @@ public final class ArgumentValues {
         return strings.getDictionaryBytes();
     }
 
-    public long getRetainedBytes() {
-        return history.getRetainedBytes() + strings.getRetainedBytes();
+    public long getOwnedBytes() {
+        return history.getOwnedBytes() + strings.getRetainedBytes();
     }
 
     private StringDictionary getDictionary() {

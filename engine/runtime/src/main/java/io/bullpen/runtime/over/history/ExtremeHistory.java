@@ -163,7 +163,7 @@ public final class ExtremeHistory {
         long bits = 0;
         for (int run = 0; run < runs.getCount(); run++) {
             long[] deque = getDeque(runs.getKeyId(run));
-            bits |= deque[deque.length - 1];
+            bits |= deque[getEnd(deque) - 1] | deque[getFront(deque) - 1];
         }
         prefetchedBits = bits;
     }

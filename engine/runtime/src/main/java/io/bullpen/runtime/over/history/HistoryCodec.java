@@ -78,23 +78,11 @@ public final class HistoryCodec {
             runs.addRun(changes.keyIds()[next], changes.countNewRows(next, size));
         }
         if (argument.hasValues()) {
-            loadLastValues(runs).decodeValues(runs.getRowCount(), chunkBuffer.get());
+            history.loadLastValues(runs, loadRings(runs), valueBuffer.get());
+            valueBuffer.get().decodeValues(runs.getRowCount(), chunkBuffer.get());
             VectorCodec.writeRows(target, chunkBuffer.get(), runs.getRowCount());
         }
         return next;
-    }
-
-    /** Returns as many of the last values of each key of {@code runs} as its run has rows. */
-    private ValueArray loadLastValues(KeyRuns runs) {
-        RingList rings = loadRings(runs);
-        RingEntries ranges = history.beginRanges(rings);
-        for (int run = 0; run < runs.getCount(); run++) {
-            ranges.setRange(run, runs.getLength(run), runs.getLength(run), runs.getStart(run));
-        }
-        ValueArray values = valueBuffer.get();
-        values.reset(runs.getRowCount(), history.isWide());
-        history.loadValues(rings, ranges, values);
-        return values;
     }
 
     private RingList loadRings(KeyRuns runs) {
@@ -122,7 +110,7 @@ public final class HistoryCodec {
                 boolean selectsAll = runs.getRowCount() == rowCount;
                 appendValues(runs, selectsAll ? chunkBuffer.get() : gatherSelectedRows(changes, sizes, first, next));
             } else {
-                history.appendRuns(runs, loadRings(runs), null, null);
+                history.appendRuns(runs, loadRings(runs), valueBuffer.get(), null);
             }
             for (int i = first; i < next; i++) {
                 if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {

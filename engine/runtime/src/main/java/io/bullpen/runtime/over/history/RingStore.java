@@ -1,27 +1,54 @@
 package io.bullpen.runtime.over.history;
 
-import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.key.KeyRecords;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 
 /**
- * The lanes of a history, and the allocation of its rings. A key that outgrows its ring gets one at the end of the used
- * addresses. When those reach the end of the lanes, all rings are copied to new lanes, which frees the outgrown ones.
+ * The lanes of a history, and the allocation of their addresses. A page is divided into <em>slots</em> of one capacity, and
+ * no two capacities round up to the same power of two. Growth adds a page and copies nothing.
  */
 final class RingStore {
-    private static final int MIN_CAPACITY = 4;
-    /** Shorter lanes double when they are full. Longer ones grow by half, which saves memory and costs more copies. */
-    private static final int MAX_DOUBLED_LENGTH = 1 << 19;
+    /** Always holds NULL, and is no slot. */
+    static final int NULL_ADDRESS = 0;
 
-    private final KeyRings rings;
-    private final int maxCapacity;
+    /** Receives the words that a loop without branches must not store. */
+    static final int DISCARD_ADDRESS = 1;
+
+    /** The first of the words that the constructor reserves. */
+    static final int RESERVED_ADDRESS = 2;
+
+    private static final int MAX_PAGE_WORDS = 1 << RingLane.PAGE_SHIFT;
+    private static final int MIN_PAGE_WORDS = 64;
+    private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - 1 - RingLane.PAGE_SHIFT);
+
+    /** Pages are released once that frees this fraction of all words. */
+    private static final int RELEASE_DIVISOR = 8;
+
+    private final SizeClass[] sizeClasses = new SizeClass[Ring.COUNT_BITS + 1];
+    private final List<SizeClass> classesByPage = new ArrayList<>();
+    private final IntArrayList freePages = new IntArrayList();
+
     /** The lane of the low words, and that of the high words once there are any. */
     private RingLane[] lanes = {new RingLane()};
 
-    private int usedAddressCount;
+    private static final class SizeClass {
+        final IntArrayList pages = new IntArrayList();
+        final IntArrayList freeSlots = new IntArrayList();
+        int capacity;
+        int slotCount;
+    }
 
-    RingStore(KeyRings rings, int maxCapacity) {
-        this.rings = rings;
-        this.maxCapacity = maxCapacity;
+    RingStore(int reservedWordCount) {
+        Arrays.setAll(sizeClasses, _ -> new SizeClass());
+        classesByPage.add(sizeClasses[0]);
+        lanes[0].resizePage(0, RESERVED_ADDRESS + reservedWordCount);
+        lanes[0].setWord(NULL_ADDRESS, ValueArray.NULL_WORD);
     }
 
     RingLane[] getLanes() {
@@ -32,112 +59,119 @@ final class RingStore {
         lanes = new RingLane[] {lanes[0], lanes[0].deriveHighWords()};
     }
 
-    /**
-     * Gives the key of each of {@code runs} a ring for at least {@code sizes[run]} values.
-     *
-     * @param list the rings of {@code runs}, which this method keeps current
-     * @param growingRuns is overwritten
-     */
-    void growRings(KeyRuns runs, RingList list, int[] sizes, int[] growingRuns) {
-        int growingCount = listGrowingRuns(list, sizes, growingRuns);
-        long addressCount = 0;
-        for (int i = 0; i < growingCount; i++) {
-            addressCount += roundCapacity(sizes[growingRuns[i]]);
+    int allocateSlot(int capacity) {
+        SizeClass sizeClass = findSizeClass(capacity);
+        if (sizeClass.freeSlots.isEmpty()) {
+            addPage(sizeClass, capacity);
         }
-        if (addressCount > lanes[0].getLength() - usedAddressCount) {
-            compactRings(addressCount);
-            // Compaction can shrink a ring that its run fills again.
-            list.loadRings(rings, runs.getKeyIds(), runs.getCount());
-            growRings(runs, list, sizes, growingRuns);
+        return sizeClass.freeSlots.popInt();
+    }
+
+    void freeSlot(int address, int capacity) {
+        if (address != NULL_ADDRESS) {
+            findSizeClass(capacity).freeSlots.push(address);
+        }
+    }
+
+    void copyWords(int address, int targetAddress, int count) {
+        for (RingLane lane : lanes) {
+            lane.copyWords(address, targetAddress, count);
+        }
+    }
+
+    /**
+     * Releases the last pages of each capacity if many slots are free, and moves their other slots to earlier pages.
+     *
+     * @param fields those of {@code records} whose bits of {@link Ring#getAddress} refer to all allocated slots
+     */
+    void releasePages(KeyRecords records, IntList fields) {
+        long wordCount = 0;
+        long releasedCount = 0;
+        for (SizeClass sizeClass : sizeClasses) {
+            wordCount += (long) sizeClass.slotCount * sizeClass.capacity;
+            releasedCount += countReleasedWords(sizeClass);
+        }
+        if (releasedCount <= wordCount / RELEASE_DIVISOR + records.size()) {
             return;
         }
-        lanes[0].prefetchRings(list, growingRuns, growingCount);
-        for (int i = 0; i < growingCount; i++) {
-            int run = growingRuns[i];
-            moveRing(runs.getKeyId(run), roundCapacity(sizes[run]), lanes);
-            list.loadRing(rings, runs.getKeyId(run), run);
+        BitSet releasedPages = new BitSet();
+        for (SizeClass sizeClass : sizeClasses) {
+            for (long count = countReleasedWords(sizeClass); count > 0; ) {
+                int page = sizeClass.pages.popInt();
+                releasedPages.set(page);
+                count -= lanes[0].getPageLength(page);
+                sizeClass.slotCount -= lanes[0].getPageLength(page) / sizeClass.capacity;
+            }
+            sizeClass.freeSlots.removeIf(address -> releasedPages.get(address >>> RingLane.PAGE_SHIFT));
+        }
+        fields.forEach(field -> moveSlots(records, field, releasedPages));
+        releasedPages.stream().forEach(page -> {
+            Arrays.stream(lanes).forEach(lane -> lane.resizePage(page, 0));
+            classesByPage.get(page).freeSlots.trim();
+            freePages.push(page);
+        });
+    }
+
+    long getRetainedBytes() {
+        long byteCount = 0;
+        for (RingLane lane : lanes) {
+            byteCount += lane.getRetainedBytes();
+        }
+        return byteCount;
+    }
+
+    private SizeClass findSizeClass(int capacity) {
+        return sizeClasses[Integer.SIZE - Integer.numberOfLeadingZeros(capacity - 1)];
+    }
+
+    /** A page adds a quarter to the slots of its capacity, so that an operator with few keys stays small. */
+    private void addPage(SizeClass sizeClass, int capacity) {
+        int wordCount = Math.clamp((long) sizeClass.slotCount * capacity / 4, MIN_PAGE_WORDS, MAX_PAGE_WORDS);
+        int slotCount = Math.max(1, wordCount / capacity);
+        if (freePages.isEmpty()) {
+            if (classesByPage.size() == MAX_PAGE_COUNT) {
+                throw new ArithmeticException("the rings of one argument exceed " + MAX_PAGE_COUNT + " pages");
+            }
+            freePages.push(classesByPage.size());
+            classesByPage.add(sizeClass);
+        }
+        int page = freePages.popInt();
+        classesByPage.set(page, sizeClass);
+        for (RingLane lane : lanes) {
+            lane.resizePage(page, slotCount * capacity);
+        }
+        sizeClass.pages.push(page);
+        sizeClass.capacity = capacity;
+        sizeClass.slotCount += slotCount;
+        for (int slot = slotCount - 1; slot >= 0; slot--) {
+            sizeClass.freeSlots.push((page << RingLane.PAGE_SHIFT) + slot * capacity);
         }
     }
 
-    private static int listGrowingRuns(RingList list, int[] sizes, int[] growingRuns) {
-        int growingCount = 0;
-        for (int run = 0; run < list.count; run++) {
-            growingRuns[growingCount] = run;
-            growingCount += (list.capacities[run] - sizes[run]) >>> 31;
+    /** Returns the length of the most last pages that have no more slots than are free. */
+    private long countReleasedWords(SizeClass sizeClass) {
+        long freeCount = (long) sizeClass.freeSlots.size() * sizeClass.capacity;
+        long releasedCount = 0;
+        for (int i = sizeClass.pages.size() - 1; i >= 0; i--) {
+            int length = lanes[0].getPageLength(sizeClass.pages.getInt(i));
+            if (releasedCount + length > freeCount) {
+                break;
+            }
+            releasedCount += length;
         }
-        return growingCount;
+        return releasedCount;
     }
 
-    /** Copies all rings to new lanes, in which more than {@code freeAddressCount} addresses remain. */
-    private void compactRings(long freeAddressCount) {
-        int keyCount = rings.getKeyCount();
-        long requiredCount = freeAddressCount;
-        for (int keyId = 0; keyId < keyCount; keyId++) {
-            requiredCount += chooseCompactCapacity(keyId);
+    private void moveSlots(KeyRecords records, int field, BitSet releasedPages) {
+        for (int keyId = 0; keyId < records.size(); keyId++) {
+            long word = records.getField(keyId, field);
+            int address = Ring.getAddress(word);
+            if (releasedPages.get(address >>> RingLane.PAGE_SHIFT)) {
+                SizeClass sizeClass = classesByPage.get(address >>> RingLane.PAGE_SHIFT);
+                int targetAddress = sizeClass.freeSlots.popInt();
+                copyWords(address, targetAddress, sizeClass.capacity);
+                records.setField(keyId, field, word - address + targetAddress);
+            }
         }
-        // An address per key amortizes these loops also if most keys have no rows.
-        long spareCount = Math.clamp(MAX_DOUBLED_LENGTH, requiredCount / 2, requiredCount) + keyCount;
-        int length = Math.toIntExact(requiredCount + spareCount);
-        RingLane[] newLanes =
-                Arrays.stream(lanes).map(lane -> lane.createEmptyCopy(length)).toArray(RingLane[]::new);
-        usedAddressCount = 0;
-        for (int keyId = moveAdjacentRings(0, newLanes);
-                keyId < keyCount;
-                keyId = moveAdjacentRings(keyId + 1, newLanes)) {
-            moveRing(keyId, chooseCompactCapacity(keyId), newLanes);
-        }
-        lanes = newLanes;
-    }
-
-    /** Moves, in one copy, the adjacent rings from {@code firstKeyId} that keep their capacity. Returns the next key ID. */
-    private int moveAdjacentRings(int firstKeyId, RingLane[] targetLanes) {
-        int firstAddress = firstKeyId < rings.getKeyCount() ? rings.getFirstAddress(firstKeyId) : 0;
-        int count = 0;
-        int keyId = firstKeyId;
-        for (;
-                keyId < rings.getKeyCount() && rings.getFirstAddress(keyId) == firstAddress + count && !isSparse(keyId);
-                keyId++) {
-            rings.setExtent(keyId, usedAddressCount + count, rings.getCapacity(keyId));
-            count += rings.getCapacity(keyId);
-        }
-        for (int i = 0; i < lanes.length; i++) {
-            lanes[i].copyWords(firstAddress, targetLanes[i], usedAddressCount, count);
-        }
-        usedAddressCount += count;
-        return keyId;
-    }
-
-    private boolean isSparse(int keyId) {
-        return rings.getSize(keyId) < rings.getCapacity(keyId) / 4;
-    }
-
-    private int chooseCompactCapacity(int keyId) {
-        if (!isSparse(keyId)) {
-            return rings.getCapacity(keyId);
-        }
-        int size = rings.getSize(keyId);
-        return size == 0 ? 0 : roundCapacity(2 * size);
-    }
-
-    private void moveRing(int keyId, int capacity, RingLane[] targetLanes) {
-        int size = rings.getSize(keyId);
-        int wrappedCount = Math.max(size - rings.getHead(keyId), 0);
-        int remainingCount = size - wrappedCount;
-        for (int i = 0; i < lanes.length; i++) {
-            lanes[i].copyWords(rings.getAddress(keyId, size), targetLanes[i], usedAddressCount, wrappedCount);
-            lanes[i].copyWords(
-                    rings.getAddress(keyId, remainingCount),
-                    targetLanes[i],
-                    usedAddressCount + wrappedCount,
-                    remainingCount);
-        }
-        rings.setExtent(keyId, usedAddressCount, capacity);
-        rings.setCursor(keyId, KeyRings.wrapIndex(size - capacity, capacity), size);
-        usedAddressCount += capacity;
-    }
-
-    /** Returns the capacity for {@code size} values: a power of two, or the largest capacity. */
-    private int roundCapacity(int size) {
-        return Math.min(maxCapacity, Math.max(MIN_CAPACITY, Math.multiplyExact(Integer.highestOneBit(size - 1), 2)));
     }
 }

@@ -2,34 +2,45 @@ package io.bullpen.runtime.over.history;
 
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Reads single values of one run's key by position, from the block or from the history. */
+/** Reads the values of one run's key by position: from the block, from the ring, or from the sealed rows. */
 public final class RunCursor {
     private final KeyRuns runs;
     private final RingList rings;
-    private final boolean wide;
-    private final long[] blockWords;
-    private final long[] blockLeadingWords;
-    private final RingLane words;
-    private final RingLane leadingWords;
+    private final ValueArray block;
+    private final RingLane[] lanes;
+    private final RingLane lowWords;
+    private final @Nullable SealedRows sealedRows;
+    private final int reader;
+    private int keyId;
     private int runStart;
+    private int ringStart;
     private int firstAddress;
     private int capacity;
     private int head;
 
-    RunCursor(KeyRuns runs, ValueArray values, RingList rings, RingLane words, RingLane leadingWords) {
+    RunCursor(
+            KeyRuns runs,
+            ValueArray block,
+            RingList rings,
+            RingLane[] lanes,
+            @Nullable SealedRows sealedRows,
+            int reader) {
         this.runs = runs;
+        this.block = block;
         this.rings = rings;
-        this.words = words;
-        this.leadingWords = leadingWords;
-        wide = values.isWide();
-        blockWords = values.getWords();
-        blockLeadingWords = values.getLeadingWords();
+        this.lanes = lanes;
+        this.sealedRows = sealedRows;
+        this.reader = reader;
+        lowWords = lanes[0];
     }
 
     public void seekRun(int run) {
-
+        keyId = runs.getKeyId(run);
         runStart = runs.getStart(run);
+        ringStart = runStart - rings.ringSizes[run];
         firstAddress = rings.firstAddresses[run];
         capacity = rings.capacities[run];
         head = rings.heads[run];
@@ -40,41 +51,50 @@ public final class RunCursor {
     }
 
     public long getWord(int position) {
-        return position >= runStart ? blockWords[position] : words.getWord(getAddress(position));
+        return position >= runStart ? block.getWords()[position] : lowWords.getWord(loadAddress(position));
     }
 
     /** Returns the high word of a value that is not NULL. */
     public long getHighWord(int position) {
-        return wide ? getLeadingWord(position) : getWord(position) >> 63;
+        return block.isWide() ? getLeadingWord(position) : getWord(position) >> 63;
     }
 
     /** Overwrites a value of {@code target}, which is wide exactly if the history is. */
     public void copyValue(int position, ValueArray target, int index) {
         target.getWords()[index] = getWord(position);
-        if (wide) {
+        if (block.isWide()) {
             target.getLeadingWords()[index] = getLeadingWord(position);
         }
     }
 
-    /** Copies the low words of {@code count} values from {@code position} to the start of {@code target}. */
-    public void copyWords(int position, int count, long[] target) {
-        int retainedCount = Math.clamp(runStart - (long) position, 0, count);
-        if (retainedCount > 0) {
-            int address = getAddress(position);
-            int unwrappedCount = Math.min(retainedCount, firstAddress + capacity - address);
-            words.loadWords(address, unwrappedCount, target, 0);
-            words.loadWords(firstAddress, retainedCount - unwrappedCount, target, unwrappedCount);
+    /** Is {@link #copyValue} for {@code count} consecutive positions. */
+    public void copyValues(int position, int count, ValueArray target, int index) {
+        int next = position;
+        for (int end = Math.min(position + count, runStart); next < end; ) {
+            int address = loadAddress(next);
+            int adjacentCount = next < ringStart
+                    ? ((ringStart - next - 1) & (ChunkCodec.CHUNK_ROWS - 1)) + 1
+                    : firstAddress + capacity - address;
+            int copiedCount = Math.min(adjacentCount, end - next);
+            for (int lane = 0; lane < lanes.length; lane++) {
+                lanes[lane].loadWords(address, copiedCount, target.getLane(lane), index + next - position);
+            }
+            next += copiedCount;
         }
-        if (retainedCount < count) {
-            System.arraycopy(blockWords, position + retainedCount, target, retainedCount, count - retainedCount);
+        if (next < position + count) {
+            target.copyValues(block, next, index + next - position, position + count - next);
         }
     }
 
     private long getLeadingWord(int position) {
-        return position >= runStart ? blockLeadingWords[position] : leadingWords.getWord(getAddress(position));
+        return position >= runStart
+                ? block.getLeadingWords()[position]
+                : lanes[lanes.length - 1].getWord(loadAddress(position));
     }
 
-    private int getAddress(int position) {
-        return firstAddress + KeyRings.wrapIndex(head + position - runStart, capacity);
+    private int loadAddress(int position) {
+        return position >= ringStart
+                ? firstAddress + Ring.wrapIndex(head + position - runStart, capacity)
+                : Objects.requireNonNull(sealedRows).loadAddress(keyId, reader, ringStart - position);
     }
 }

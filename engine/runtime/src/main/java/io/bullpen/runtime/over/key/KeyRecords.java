@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * so a run costs one cache miss instead of one per array.
  */
 public final class KeyRecords {
+    private static final int WORDS_PER_CACHE_LINE = 8;
+
     private final IntArrayList freeFields = new IntArrayList();
     private long[] words = {};
     private int fieldCount;
@@ -46,14 +48,45 @@ public final class KeyRecords {
         words = LongArrays.grow(words, Math.multiplyExact(keyCount, fieldCount));
     }
 
-    /** Loads both ends of each record in a loop that is as short as possible, so that many cache misses overlap. */
+    /** Loads each record in loops that are as short as possible, so that many cache misses overlap. */
     public void prefetchRecords(int[] keyIds, int count) {
+        long[] array = words;
+        int stride = fieldCount;
         long bits = 0;
-        for (int i = 0; i < count; i++) {
-            int first = keyIds[i] * fieldCount;
-            bits |= words[first] | words[first + fieldCount - 1];
+        for (int field = 0; field < stride; field += 2 * WORDS_PER_CACHE_LINE) {
+            int lastField = Math.min(field + WORDS_PER_CACHE_LINE, stride - 1);
+            for (int i = 0; i < count; i++) {
+                bits |= array[keyIds[i] * stride + field] | array[keyIds[i] * stride + lastField];
+            }
         }
         prefetchedBits = bits;
+    }
+
+    /** Copies {@code field} of each of the first {@code count} of {@code keyIds} to that index of {@code target}. */
+    public void gatherField(int[] keyIds, int count, int field, long[] target) {
+        long[] array = words;
+        int stride = fieldCount;
+        for (int i = 0; i < count; i++) {
+            target[i] = array[keyIds[i] * stride + field];
+        }
+    }
+
+    /** Is the inverse of {@link #gatherField}. */
+    public void scatterField(long[] source, int[] keyIds, int count, int field) {
+        long[] array = words;
+        int stride = fieldCount;
+        for (int i = 0; i < count; i++) {
+            array[keyIds[i] * stride + field] = source[i];
+        }
+    }
+
+    /** Adds each of the first {@code count} of {@code addends} to {@code field} of the key at that index of {@code keyIds}. */
+    public void addToField(int[] addends, int[] keyIds, int count, int field) {
+        long[] array = words;
+        int stride = fieldCount;
+        for (int i = 0; i < count; i++) {
+            array[keyIds[i] * stride + field] += addends[i];
+        }
     }
 
     public long getField(int keyId, int field) {

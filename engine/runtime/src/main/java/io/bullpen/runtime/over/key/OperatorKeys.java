@@ -10,6 +10,8 @@ import io.bullpen.runtime.Step;
 import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.state.StateLog;
+import io.bullpen.state.StateStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import java.util.function.Supplier;
 /** The keys of one operator: their IDs, their records, their row counts, and their runs in the current block. */
 public final class OperatorKeys {
     private final BlockInput input;
+    private final Supplier<StateStore> store;
     private final RunFinder runFinder;
     private final Supplier<SharedKeys> sharedKeys;
     private final KeySubset subset;
@@ -27,7 +30,8 @@ public final class OperatorKeys {
     private final Supplier<KeyRuns> runBuffer;
     private long blockNumber;
 
-    public OperatorKeys(List<Expression> keys, BlockInput input) {
+    public OperatorKeys(List<Expression> keys, BlockInput input, Supplier<StateStore> store) {
+        this.store = store;
         this.input = input;
         runFinder = new RunFinder(keys, input);
         sharedKeys = input.shareInOrigin(List.of(SharedKeys.class, keys), scope -> new SharedKeys(keys, scope));
@@ -39,6 +43,10 @@ public final class OperatorKeys {
 
     public KeyRecords getRecords() {
         return records;
+    }
+
+    public StateLog createLog() {
+        return store.get().createLog();
     }
 
     public BufferPool getPool() {
@@ -87,9 +95,7 @@ public final class OperatorKeys {
 
     public void finishBlock() {
         KeyRuns runs = getRuns();
-        for (int run = 0; run < runs.getCount(); run++) {
-            addRows(runs.getKeyId(run), runs.getLength(run));
-        }
+        records.addToField(runs.getLengths(), runs.getKeyIds(), runs.getCount(), rowCountField);
         borrower.returnBuffers();
     }
 

@@ -12,7 +12,7 @@ public final class SumDigits {
     }
 
     /** Returns a lane with unspecified contents and more than {@code count} elements. */
-    long[] reserveLane(int index, int count) {
+    public long[] reserveLane(int index, int count) {
         lanes[index] = LongArrays.grow(lanes[index], count + 1, 0);
         return lanes[index];
     }

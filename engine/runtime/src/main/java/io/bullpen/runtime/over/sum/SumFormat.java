@@ -49,6 +49,20 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
     /** Replaces the numbers of {@code target} by the first {@code count} of {@code values}. */
     void splitValues(ValueArray values, int count, SumDigits target);
 
+    /** Replaces the numbers of {@code target} by {@code added} minus {@code removed}. It may overwrite {@code scratch}. */
+    default void splitDifferences(
+            ValueArray added, ValueArray removed, int count, SumDigits target, SumDigits scratch) {
+        splitValues(added, count, target);
+        splitValues(removed, count, scratch);
+        for (int digit = 0; digit < getDigitCount(); digit++) {
+            long[] differences = target.getLane(digit);
+            long[] subtrahends = scratch.getLane(digit);
+            for (int i = 0; i < count; i++) {
+                differences[i] -= subtrahends[i];
+            }
+        }
+    }
+
     /** Writes the exact result of each of the first {@code count} of {@code sums} to {@code target}, which is empty. */
     void writeResults(SumDigits sums, int count, Vector target);
 

@@ -25,8 +25,17 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
         long[] words = values.getWords();
         long[] digits = target.reserveLane(0, count);
         for (int i = 0; i < count; i++) {
-            // The shift turns the word of a NULL into 0.
-            digits[i] = (words[i] << countBits) | (ValueArray.getNullBit(words[i]) ^ 1);
+            digits[i] = toDigit(words[i]);
+        }
+    }
+
+    @Override
+    public void splitDifferences(ValueArray added, ValueArray removed, int count, SumDigits target, SumDigits scratch) {
+        long[] addedWords = added.getWords();
+        long[] removedWords = removed.getWords();
+        long[] digits = target.reserveLane(0, count);
+        for (int i = 0; i < count; i++) {
+            digits[i] = toDigit(addedWords[i]) - toDigit(removedWords[i]);
         }
     }
 
@@ -49,12 +58,19 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
         long[] digits = sums.getLane(0);
         double unit = Math.pow(10, -scale);
         double[] values = buffer.reserveValues(count);
+        long countMask = (1L << countBits) - 1;
+        long maxDivisor = average ? countMask : 1;
         for (int row = 0; row < count; row++) {
-            values[row] = (double) (digits[row] >> countBits)
-                    * unit
-                    * Counts.getResultFactor(Counts.getCount(digits[row], countBits), average);
+            // A sum without values is 0 / 0.
+            values[row] =
+                    (double) (digits[row] >> countBits) * unit / (double) Math.min(digits[row] & countMask, maxDivisor);
         }
         return Counts.describeEstimates(values, type, average);
+    }
+
+    /** The shift turns the word of a NULL into 0. */
+    private long toDigit(long word) {
+        return (word << countBits) | (ValueArray.getNullBit(word) ^ 1);
     }
 
     private void writeAverages(long[] digits, int count, Vector target) {
@@ -72,10 +88,9 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
 
     /** Rounds half up. The quotient of a sum without values is unspecified. */
     private void divideAsDoubles(long[] digits, double multiplier, int count, long[] quotients) {
+        long countMask = (1L << countBits) - 1;
         for (int row = 0; row < count; row++) {
-            double quotient = (double) (digits[row] >> countBits)
-                    * multiplier
-                    * Counts.getReciprocal(Counts.getCount(digits[row], countBits));
+            double quotient = (double) (digits[row] >> countBits) * multiplier / (double) (digits[row] & countMask);
             quotients[row] = Double.doubleToRawLongBits(quotient + DoubleFormat.ROUNDING_BIAS)
                     - Double.doubleToRawLongBits(DoubleFormat.ROUNDING_BIAS);
         }
