@@ -46,7 +46,7 @@ class SlowWorkerTest extends ClusterFixture {
         startCopies("a", "b", "c", "d", "e");
         int activeNumber = getGeneration().number();
         slowWorker("d", cause, FOREVER_MILLIS);
-        runFeedWithCurrentOutput("totals", 10_000);
+        assertThat(measureMaxDelayMillis(10_000)).isLessThan(2000);
 
         assertThat(getGeneration().number()).isEqualTo(activeNumber);
         cluster.getProcess("a").kill();
@@ -61,10 +61,10 @@ class SlowWorkerTest extends ClusterFixture {
         startCopies("a", "b");
         slowWorker("b", cause, 30_000);
         runFeed(10_000);
-        runFeedWithCurrentOutput("totals", 28_000);
+        assertThat(measureMaxDelayMillis(28_000)).isLessThan(2000);
 
         assertThat(listCopies()).containsExactly(Set.of("a"));
-        runFeedWithCurrentOutput("totals", 15_000);
+        assertThat(measureMaxDelayMillis(15_000)).isLessThan(2000);
         assertThat(listCopies()).containsExactly(Set.of("a", "b"));
         assertOutputEqualsReference();
     }
@@ -74,7 +74,7 @@ class SlowWorkerTest extends ClusterFixture {
         startCopies("a", "b", "c", "d", "e");
         slowWorker("e", Cause.THROTTLED_PROCESS, FOREVER_MILLIS);
         execute("ALTER TABLE events SET ('parallelism' = '10')");
-        runFeedWithCurrentOutput("totals", 20_000);
+        assertThat(measureMaxDelayMillis(20_000)).isLessThan(2000);
 
         assertThat(listCopies()).containsExactly(Set.of("a", "b", "c", "d"));
     }
@@ -175,7 +175,7 @@ class SlowWorkerTest extends ClusterFixture {
     void keepsACurrentStandbyOnASlowWorkerIfThereIsNoOther() {
         startCopies("a", "b", "c", "d");
         slowWorker("d", Cause.SLOW_NETWORK, FOREVER_MILLIS);
-        runFeedWithCurrentOutput("totals", 20_000);
+        assertThat(measureMaxDelayMillis(20_000)).isLessThan(2000);
 
         assertThat(listSlowWorkers()).containsExactly("d");
         assertThat(listCopies()).containsExactly(Set.of("a", "b"), Set.of("c", "d"));
@@ -185,7 +185,7 @@ class SlowWorkerTest extends ClusterFixture {
     void movesAStandbyThatLagsForAnUnknownCause() {
         startCopies("a", "b", "c", "d", "e", "f");
         cluster.getProcess("c").delayRequests("events", FOREVER_MILLIS);
-        runFeedWithCurrentOutput("totals", 15_000);
+        assertThat(measureMaxDelayMillis(15_000)).isLessThan(2000);
 
         assertThat(listCopies()).containsExactly(Set.of("a", "b"), Set.of("e", "f"));
     }
