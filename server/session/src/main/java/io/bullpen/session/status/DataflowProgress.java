@@ -23,6 +23,8 @@ public final class DataflowProgress {
     /** Late or rejected records are reported once they are more than one in this many. */
     private static final int RECORDS_PER_TOLERATED_LOSS = 100;
 
+    private static final int MAX_TAKEOVER_LAG_MILLIS = 2000;
+
     private final DataflowEntry dataflow;
     private final List<TaskStatus> tasks;
     private final ClusterStatus status;
@@ -200,8 +202,13 @@ public final class DataflowProgress {
 
     private boolean hasAllReports() {
         Generation generation = dataflow.generation();
+        if (generation != null && !generation.active()) {
+            // A takeover does not interrupt the output while its standby is close behind.
+            return generation.standbys().stream()
+                    .anyMatch(standby ->
+                            status.findStandbyStatus(dataflow, standby).lagMillis() <= MAX_TAKEOVER_LAG_MILLIS);
+        }
         return generation != null
-                && generation.active()
                 && !tasks.isEmpty()
                 && tasks.size() >= generation.tasks().size();
     }

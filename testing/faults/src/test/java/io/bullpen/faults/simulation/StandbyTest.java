@@ -231,6 +231,17 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void showsAPlannedTakeoverAsRunningAndASlowOneAsRecovering() {
+        cluster.getProcess("coordinator").setFencingDuration("bullpen.output", 4000);
+        cluster.stopNode("worker");
+        assertThat(simulator.runUntil(() -> !getGeneration().active(), 3000)).isTrue();
+
+        runFeedWithCurrentOutput("totals", 500);
+        runFeed(2500);
+        assertThat(getProgress("totals").formatState()).isEqualTo("recovering");
+    }
+
+    @Test
     void restartsNoCopyForAWorkerThatItDoesNotUse() {
         Generation expected = getGeneration();
 
