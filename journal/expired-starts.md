@@ -33,4 +33,7 @@ Retention only moves forwards, so one time per stream does: `StreamEntry.complet
 `'earliest'` itself committed partial windows. It cannot be refused, and the proven bound would often omit all retained rows. A query with windows now starts above the first retained row of each partition that
 has lost records. One without windows reads every row, in the same dataflow. The start is recorded as any other, so the reference needed no change.
 
-Not covered: `'earliest'` or `'latest'` if the first retained rows are late, or if the topic is empty and no query has read the lost rows. Nothing tells that from a topic that was purged for a replay.
+My first version left an empty topic that no query had read at the beginning, because nothing tells it from one that was purged for a replay. That is the default start after a quiet night under a short
+retention, and gave a partial day. Windows now begin at the present there; the replay gets a notice instead of a wrong count.
+
+Many late first rows still hide a loss ([N225a](bugs/N225a-earliest-estimates-expired-rows.md)).

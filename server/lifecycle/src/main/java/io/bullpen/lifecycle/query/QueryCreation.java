@@ -99,7 +99,6 @@ public final class QueryCreation {
         return open.thenCompose(_ -> startQueries())
                 .exceptionallyCompose(
                         failure -> removeTopicsAfter(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-                .thenAccept(this::reportOmittedWindows)
                 .thenApply(_ -> versions.size());
     }
 
@@ -189,7 +188,7 @@ public final class QueryCreation {
                 CatalogLookup.collectDefinitions(context.catalog()));
     }
 
-    private CompletableFuture<Catalog> startQueries() {
+    private CompletableFuture<Void> startQueries() {
         ChangeContext recording = context;
         for (QueryVersion version : versions) {
             recording = recording.withHistory(
@@ -202,9 +201,10 @@ public final class QueryCreation {
                 recording, chooseGroup(versions.getFirst().draft().plan()), versions);
         CompletableFuture<Void> topics = CompletableFuture.allOf(topicCreations.toArray(CompletableFuture<?>[]::new));
         Long startNanos = versions.getFirst().draft().options().startNanos();
-        return startNanos == null
+        CompletableFuture<Catalog> started = startNanos == null
                 ? placement.startAtLatest(tails, topics)
                 : topics.thenCompose(_ -> placement.startAtTime(startNanos, tails, this::reportSkippedRecords));
+        return started.thenAccept(catalog -> reportOmittedWindows(catalog, placement.getFirstWindowNanos()));
     }
 
     /** Removes the empty result topics of a refused batch, as far as Kafka allows. After another failure, it may have been recorded. */
@@ -223,19 +223,19 @@ public final class QueryCreation {
                 .exceptionally(_ -> List.of());
     }
 
-    private void reportOmittedWindows(Catalog catalog) {
+    private void reportOmittedWindows(Catalog catalog, long firstWindowNanos) {
         for (QueryVersion version : versions) {
             String name = version.draft().name();
             CatalogLookup.findQuery(catalog, name)
-                    .flatMap(entry -> explainOmittedWindows(version, entry.query()))
+                    .flatMap(entry -> explainOmittedWindows(version, entry.query(), firstWindowNanos))
                     .ifPresent(reason -> context.notices().accept("query \"%s\" %s".formatted(name, reason)));
         }
     }
 
-    private static Optional<String> explainOmittedWindows(QueryVersion version, StandingQuery query) {
-        if (Objects.equals(version.draft().options().startNanos(), Long.MIN_VALUE)
-                && query.startNanos() != Long.MIN_VALUE) {
-            return Optional.of("omits the windows that begin before %s, because retention has removed rows of them"
+    private static Optional<String> explainOmittedWindows(
+            QueryVersion version, StandingQuery query, long firstWindowNanos) {
+        if (version.beginsWindows() && query.startNanos() == firstWindowNanos && firstWindowNanos != Long.MIN_VALUE) {
+            return Optional.of("omits the windows that begin before %s, because retention may have removed rows of them"
                     .formatted(ValueText.formatTimestamp(query.startNanos())));
         }
         return FirstWindow.findDelayed(query).map(FirstWindow::explainDelay);

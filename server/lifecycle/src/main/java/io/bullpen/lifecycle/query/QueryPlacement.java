@@ -59,6 +59,10 @@ final class QueryPlacement {
         findPrimary().ifPresent(Dataflows::checkHealthy);
     }
 
+    long getFirstWindowNanos() {
+        return firstWindowNanos;
+    }
+
     /** Starts at {@code 'latest'}. {@code prerequisite} completes before the version is recorded. */
     CompletableFuture<Catalog> startAtLatest(
             Function<StreamEntry, StreamTail> tails, CompletableFuture<Void> prerequisite) {
@@ -73,7 +77,9 @@ final class QueryPlacement {
                         .boundLatestNanos(context.catalog(), context.control().getStatus(), context.getNowNanos()))
                 .thenCombine(prerequisite, (times, _) -> CutTimes.roundUpToSecond(Collections.max(times)))
                 .thenCompose(latestNanos -> findDataflowAt(primary.get(), latestNanos)
-                        .map(dataflow -> joinAtNextCut(dataflow, latestNanos))
+                        .map(dataflow -> latestNanos == Long.MIN_VALUE
+                                ? checkJoinedRows(latestNanos).thenCompose(_ -> joinAtNextCut(dataflow, latestNanos))
+                                : joinAtNextCut(dataflow, latestNanos))
                         .orElseGet(newDataflow));
     }
 
@@ -162,17 +168,20 @@ final class QueryPlacement {
 
     /** Starts at {@code startNanos}, if necessary in a new dataflow at points that {@code pointCheck} accepts. */
     CompletableFuture<Catalog> startAtTime(long startNanos, Consumer<StartPoints> pointCheck) {
-        // A dataflow that began at 'earliest' has not read the rows that had expired then.
+        return continueUnlessRecorded(
+                checkJoinedRows(startNanos).thenCompose(_ -> tryJoinAny(startNanos, _ -> true)),
+                () -> startFromMarks(startNanos, startNanos, pointCheck));
+    }
+
+    /** Is {@link #checkExpiredRows} before joining a dataflow. One that began at {@code 'earliest'} lacks the rows that had expired then. */
+    private CompletableFuture<Void> checkJoinedRows(long startNanos) {
         boolean mayLackRows = streams.stream().anyMatch(stream -> stream.completeNanos() > startNanos);
         boolean needsAllRows = startNanos != Long.MIN_VALUE || versions.stream().anyMatch(QueryVersion::beginsWindows);
-        CompletableFuture<Void> checked = mayLackRows && needsAllRows
+        return mayLackRows && needsAllRows
                 ? mapStreams(this::checkSource)
                         .thenCompose(_ -> findStarts(startNanos))
                         .thenAccept(starts -> checkExpiredRows(starts, startNanos))
                 : CompletableFuture.allOf();
-        return continueUnlessRecorded(
-                checked.thenCompose(_ -> tryJoinAny(startNanos, _ -> true)),
-                () -> startFromMarks(startNanos, startNanos, pointCheck));
     }
 
     /** Starts at {@code startNanos} in a dataflow that reads everything from {@code points}. */

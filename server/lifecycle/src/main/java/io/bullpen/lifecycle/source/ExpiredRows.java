@@ -6,20 +6,15 @@ import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.RecentOffsets;
-import io.bullpen.cluster.source.TopicScanner;
-import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /**
  * Bounds the event times of the rows that a new query cannot read. The retained rows prove nothing about them, because any number
@@ -35,16 +30,15 @@ public record ExpiredRows(
         List<OffsetRange> retained,
         RecentOffsets recentOffsets,
         long nowNanos) {
-    private static final int FIRST_SCAN_OFFSET_COUNT = 100;
-    private static final int MAX_SCAN_OFFSET_COUNT = 100_000;
-
     /** The end of the retention is rounded up to this fraction of it, so that the time in an error is still accepted afterwards. */
     private static final int STEPS_PER_RETENTION = 100;
+
+    private static final long NO_RETENTION = -1;
 
     /**
      * Event times above the expired rows, or {@code Long.MIN_VALUE} if there are none.
      *
-     * @param estimatedNanos holds unless the first retained row of a partition is late, or a partition has none
+     * @param estimatedNanos holds unless many of the first retained rows are late
      */
     public record Bounds(long provenNanos, long estimatedNanos) {
         public static final Bounds NONE = new Bounds(Long.MIN_VALUE, Long.MIN_VALUE);
@@ -52,13 +46,6 @@ public record ExpiredRows(
         public Bounds max(Bounds other) {
             return new Bounds(Math.max(provenNanos, other.provenNanos), Math.max(estimatedNanos, other.estimatedNanos));
         }
-    }
-
-    /** What the first readable records of the partitions show. */
-    private static final class FirstRecords {
-        final Map<Integer, Long> rowNanosByPartition = new HashMap<>();
-        final Map<Integer, Long> appendNanosByPartition = new HashMap<>();
-        long minTimestampMillis = Long.MAX_VALUE;
     }
 
     /**
@@ -104,44 +91,52 @@ public record ExpiredRows(
                     Math.max(point.offset(), retained.get(point.partition()).end());
             ranges.set(point.partition(), new OffsetRange(point.offset(), endOffset));
         }
-        var first = new FirstRecords();
-        return scanFirstRecords(ranges, FIRST_SCAN_OFFSET_COUNT, first)
-                .thenCombine(
-                        log.describeTopic(stream.table().topic()),
-                        (_, topic) -> topic.map(found -> findRetentionEndNanos(found, first))
-                                .orElse(Long.MAX_VALUE))
-                .thenApply(retentionEndNanos -> unproven.stream()
-                        .map(point -> computeBounds(point, marks, first, retentionEndNanos))
-                        .reduce(Bounds.NONE, Bounds::max));
+        var first = new FirstRecords(log, executor, stream);
+        return first.scanRanges(ranges)
+                .thenCombine(log.describeTopic(stream.table().topic()), (_, topic) -> {
+                    long retentionMillis = topic.filter(found -> found.retentionBytes() < 0)
+                            .map(TopicDescription::retentionMillis)
+                            .orElse(NO_RETENTION);
+                    return unproven.stream()
+                            .map(point -> computeBounds(point, marks, first, retentionMillis))
+                            .reduce(Bounds.NONE, Bounds::max);
+                });
     }
 
-    private Bounds computeBounds(
-            SourcePoint point, List<ReplayMark> marks, FirstRecords first, long retentionEndNanos) {
-        long latenessNanos = stream.table().latenessNanos();
-        Long firstRowNanos = first.rowNanosByPartition.get(point.partition());
-        long rowNanos = firstRowNanos == null ? Long.MIN_VALUE : addSaturated(firstRowNanos, latenessNanos + 1);
-        long watermarkNanos = point.watermarkNanos() == Long.MIN_VALUE
-                ? Long.MIN_VALUE
-                : addSaturated(point.watermarkNanos(), latenessNanos + 1);
-        long arrivalNanos = Math.min(findSampleNanos(point), nowNanos);
+    private Bounds computeBounds(SourcePoint point, List<ReplayMark> marks, FirstRecords first, long retentionMillis) {
+        int partition = point.partition();
         Long skewNanos = stream.table().maxFutureSkewNanos();
         long markedNanos = findMarkedNanos(point, marks);
-        if (skewNanos == null) {
-            // Nothing limits the lead of such a table's rows, so the clock and the first row must both have passed
-            // them.
-            long estimatedNanos = Math.min(markedNanos, Math.max(rowNanos, watermarkNanos));
-            return new Bounds(Math.min(markedNanos, Math.max(arrivalNanos + 1, estimatedNanos)), estimatedNanos);
+        long arrivalNanos = Math.min(findSampleNanos(point), nowNanos) + 1;
+        long rowNanos = first.estimateLostEndNanos(partition);
+        long retentionNanos =
+                skewNanos == null || point.offset() > retained.get(partition).start()
+                        ? Long.MAX_VALUE
+                        : addSaturated(computeRetentionEndNanos(retentionMillis), skewNanos + 1);
+        long estimatedNanos = point.watermarkNanos() == Long.MIN_VALUE
+                ? rowNanos
+                : Math.max(
+                        rowNanos,
+                        addSaturated(point.watermarkNanos(), stream.table().latenessNanos() + 1));
+        if (!first.hasRow(partition) && (markedNanos == Long.MAX_VALUE || point.watermarkNanos() == Long.MIN_VALUE)) {
+            // One sparse partition must not exclude the windows that all others retain.
+            boolean isTopicEmpty = retained.stream().allMatch(range -> range.start() == range.end());
+            estimatedNanos =
+                    Math.max(estimatedNanos, isTopicEmpty ? arrivalNanos : Math.min(arrivalNanos, retentionNanos));
         }
-        arrivalNanos = Math.min(arrivalNanos, first.appendNanosByPartition.getOrDefault(point.partition(), nowNanos));
-        long provenNanos = Math.min(markedNanos, addSaturated(arrivalNanos, skewNanos + 1));
-        long retentionNanos = point.offset() > retained.get(point.partition()).start()
-                ? Long.MAX_VALUE
-                : addSaturated(retentionEndNanos, skewNanos + 1);
-        long estimatedNanos = firstRowNanos == null && retentionNanos < Long.MAX_VALUE
-                ? retentionNanos
-                : Math.min(retentionNanos, Math.max(rowNanos, watermarkNanos));
-        return new Bounds(
-                Math.min(provenNanos, Math.max(retentionNanos, rowNanos)), Math.min(provenNanos, estimatedNanos));
+        // Nothing limits the lead of the rows without a skew, so the clock and the first row must both have passed
+        // them.
+        long provenNanos = Math.min(
+                markedNanos,
+                skewNanos == null
+                        ? Math.max(arrivalNanos, estimatedNanos)
+                        : addSaturated(Math.min(arrivalNanos, first.getAppendNanos(partition)), skewNanos));
+        // Kafka removes whole segments, so where retention.ms has removed the records, older ones remain.
+        if (first.getMinTimestampMillis() <= TimeUnit.NANOSECONDS.toMillis(nowNanos) - retentionMillis) {
+            provenNanos = Math.min(provenNanos, Math.max(retentionNanos, rowNanos));
+            estimatedNanos = Math.min(estimatedNanos, retentionNanos);
+        }
+        return new Bounds(provenNanos, Math.min(provenNanos, estimatedNanos));
     }
 
     private static long findMarkedNanos(SourcePoint point, List<ReplayMark> marks) {
@@ -155,48 +150,13 @@ public record ExpiredRows(
         return recentOffsets.findArrivalNanos(stream, point.partition(), point.offset());
     }
 
-    /**
-     * Returns a time above the Kafka timestamps of the records that {@code retention.ms} has removed, or {@code
-     * Long.MAX_VALUE} if something else may have. Kafka removes whole segments, so under that setting older records remain.
-     */
-    private long findRetentionEndNanos(TopicDescription topic, FirstRecords first) {
-        long endMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - topic.retentionMillis();
-        if (topic.retentionMillis() < 0 || topic.retentionBytes() >= 0 || first.minTimestampMillis > endMillis) {
+    /** Returns a time above the Kafka timestamps of the records that {@code retention.ms} has removed, or {@code Long.MAX_VALUE}. */
+    private long computeRetentionEndNanos(long retentionMillis) {
+        if (retentionMillis < 0) {
             return Long.MAX_VALUE;
         }
-        long stepMillis = Math.max(1, topic.retentionMillis() / STEPS_PER_RETENTION);
+        long stepMillis = Math.max(1, retentionMillis / STEPS_PER_RETENTION);
+        long endMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - retentionMillis;
         return TimeUnit.MILLISECONDS.toNanos(Math.ceilDiv(endMillis, stepMillis) * stepMillis);
-    }
-
-    /** Scans ten times as many offsets of a partition in which it finds no row. */
-    private CompletableFuture<Void> scanFirstRecords(List<OffsetRange> ranges, int offsetCount, FirstRecords first) {
-        if (offsetCount > MAX_SCAN_OFFSET_COUNT || ranges.stream().allMatch(range -> range.start() == range.end())) {
-            return CompletableFuture.allOf();
-        }
-        TopicScanner.Visitor visitor = (partition, record, kind, classifier) -> {
-            if (record.hasLogAppendTime()) {
-                first.appendNanosByPartition.putIfAbsent(
-                        partition, TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis() + 1));
-            }
-            if (kind == RecordClassifier.Kind.ROW && !first.rowNanosByPartition.containsKey(partition)) {
-                first.rowNanosByPartition.put(partition, classifier.getTimeNanos());
-                if (record.hasTimestamp()) {
-                    first.minTimestampMillis = Math.min(first.minTimestampMillis, record.getTimestampMillis());
-                }
-            }
-        };
-        List<OffsetRange> scanned = ranges.stream()
-                .map(range -> new OffsetRange(range.start(), Math.min(range.end(), range.start() + offsetCount)))
-                .toList();
-        return TopicScanner.scanRanges(log, executor, stream, scanned, visitor).thenCompose(_ -> {
-            List<OffsetRange> remaining = IntStream.range(0, ranges.size())
-                    .mapToObj(partition -> first.rowNanosByPartition.containsKey(partition)
-                            ? new OffsetRange(0, 0)
-                            : new OffsetRange(
-                                    scanned.get(partition).end(),
-                                    ranges.get(partition).end()))
-                    .toList();
-            return scanFirstRecords(remaining, 10 * offsetCount, first);
-        });
     }
 }

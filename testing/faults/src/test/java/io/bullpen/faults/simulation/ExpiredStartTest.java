@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.expectation.ExpectedFailure;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -198,6 +199,66 @@ class ExpiredStartTest extends CatchUpFixture {
         assertThat(readResults("counts")).containsExactly(WHOLE_WINDOW);
     }
 
+    @ParameterizedTest
+    @CsvSource({"earliest, false", "earliest, true", "latest, false", "latest, true"})
+    void omitsTheWindowsUpToThePresentInAnUnreadEmptyTopic(String start, boolean joinsDataflow) {
+        startTable(true);
+        appendAndExpireRows();
+        if (joinsDataflow) {
+            execute("CREATE QUERY totals AS " + TOTALS);
+            simulator.runFor(5000);
+        }
+
+        createCounts(start);
+        appendRows(EXPIRED_SECONDS, 602);
+        simulator.runFor(Duration.ofMinutes(21).toMillis());
+        appendRows(7200, 8402);
+        simulator.runFor(5000);
+
+        assertThat(readResults("counts")).containsExactly(WHOLE_WINDOW);
+    }
+
+    @Test
+    void keepsTheWindowsWithinTheRetentionBesideAnEmptyPartition() {
+        startTable(true);
+        log.declareRetention("events", Duration.ofMinutes(105).toMillis());
+        appendRows(0, EXPIRED_SECONDS);
+        log.expireRecords("events");
+        for (long second = 1000; second < 1802; second++) {
+            appendRow(0, second);
+        }
+
+        createCounts("earliest");
+        appendRow(1, 1802);
+        simulator.runFor(5000);
+
+        assertThat(readResults("counts")).containsExactly("{\"n\":600}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void omitsThePartialWindowAfterSomeLateFirstRows(int lateCount) {
+        assertEarliestQueryOmitsThePartialWindow(lateCount);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "N225a", message = "windows of the query")
+    void omitsThePartialWindowAfterManyLateFirstRows() {
+        assertEarliestQueryOmitsThePartialWindow(200);
+    }
+
+    private void assertEarliestQueryOmitsThePartialWindow(int lateCount) {
+        startTable(true);
+        appendAndExpireRows();
+        appendRows(-30 - lateCount, -30);
+        appendRows(EXPIRED_SECONDS, 1202);
+
+        createCounts("earliest");
+        simulator.runFor(5000);
+
+        assertThat(readResults("counts")).as("windows of the query").containsExactly(WHOLE_WINDOW);
+    }
+
     private void startTable(boolean usesCreateTime) {
         log.ensureTopic("events", 2);
         if (usesCreateTime) {
@@ -220,11 +281,15 @@ class ExpiredStartTest extends CatchUpFixture {
 
     private void appendRows(int firstSecond, int endSecond) {
         for (long second = firstSecond; second < endSecond; second++) {
-            long timeMillis = originMillis + 1000 * second;
-            var row = ByteSlice.ofUtf8("{\"name\":\"k\",\"event_time\":%d}".formatted(timeMillis));
-            log.appendRecord(new LogPartition("events", 0), timeMillis, null, row, Map.of());
-            log.appendRecord(new LogPartition("events", 1), timeMillis, null, row, Map.of());
+            appendRow(0, second);
+            appendRow(1, second);
         }
+    }
+
+    private void appendRow(int partition, long second) {
+        long timeMillis = originMillis + 1000 * second;
+        var row = ByteSlice.ofUtf8("{\"name\":\"k\",\"event_time\":%d}".formatted(timeMillis));
+        log.appendRecord(new LogPartition("events", partition), timeMillis, null, row, Map.of());
     }
 
     private String formatSecond(long second) {
