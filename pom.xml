@@ -22,6 +22,7 @@
     <module>engine/dataflow</module>
     <module>connectors/kafka</module>
     <module>connectors/formats</module>
+    <module>connectors/storage</module>
     <module>server/security</module>
     <module>server/cluster</module>
     <module>server/lifecycle</module>
@@ -64,6 +65,13 @@
         <type>pom</type>
       </dependency>
       <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <scope>import</scope>
+        <type>pom</type>
+      </dependency>
+      <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>6.1.3</version>
@@ -93,6 +101,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

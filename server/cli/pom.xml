@@ -28,6 +28,10 @@
       <artifactId>bullpen-broker</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

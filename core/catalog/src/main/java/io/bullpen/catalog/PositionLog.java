@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,17 @@ public final class PositionLog {
                     .toList();
             return computeRecovery(generation, committed, queries);
         });
+    }
+
+    /** Returns the last checkpoint that any generation of a dataflow has committed. */
+    public static CompletableFuture<Optional<Checkpoint>> readLastCheckpoint(
+            LogService log, Namespace namespace, int dataflowId) {
+        return PositionSnapshot.readSnapshot(log, namespace)
+                .thenApply(snapshot -> snapshot.decodePayloads(dataflowId).stream()
+                        .flatMap(payload -> decodeProgress(payload) instanceof CheckpointProgress progress
+                                ? Stream.of(progress.checkpoint())
+                                : Stream.empty())
+                        .findFirst());
     }
 
     /**

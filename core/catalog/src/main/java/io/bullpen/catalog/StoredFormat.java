@@ -9,7 +9,10 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * | CRC-32C of the rest: int32 | format version: byte | 1 in the last record, else 0: byte | payload |
  * </pre>
  *
+ * <p>A blob has the same layout. Its payload begins with its key, so that a file under another name is refused too.
+ *
  * <p>A release writes the latest version of each format and reads all earlier ones. See docs/upgrading.md.
  */
 public enum StoredFormat {
@@ -30,8 +35,10 @@ public enum StoredFormat {
     ARCHIVE(4),
     INDEX(4);
 
+    public static final int MAX_PAYLOAD_BYTES = 256 << 10;
+
     private static final int FIRST_VERSION = 1;
-    private static final int MAX_PAYLOAD_BYTES = 256 << 10;
+
     private static final int HEADER_BYTES = Integer.BYTES + 2;
 
     private final int version;
@@ -46,11 +53,7 @@ public enum StoredFormat {
         ByteReader payload = new ByteReader(value);
         do {
             ByteSlice bytes = payload.readBytes(Math.min(MAX_PAYLOAD_BYTES, payload.getRemaining()));
-            part.setLength(Integer.BYTES);
-            part.writeByte(version);
-            part.writeByte(payload.getRemaining() == 0 ? 1 : 0);
-            part.writeBytes(bytes.array(), bytes.offset(), bytes.length());
-            ByteWriter.putInt(part.getArray(), 0, computeChecksum(part.toSlice()));
+            encodeEnvelope(part, payload.getRemaining() == 0, ByteSlice.EMPTY, bytes);
             EncodedRecords.appendRecord(records, ByteSlice.ofUtf8(key), part.toSlice());
         } while (payload.getRemaining() > 0);
         return new RecordChunk(partition, records.toSlice());
@@ -61,21 +64,58 @@ public enum StoredFormat {
         return decodeValue(record.getOffset(), record.getValue(), value);
     }
 
+    public ByteSlice encodeBlob(String key, ByteSlice value) {
+        ByteSlice keyBytes = ByteSlice.ofUtf8(key);
+        ByteWriter blob = new ByteWriter(HEADER_BYTES + keyBytes.length() + value.length());
+        encodeEnvelope(blob, /* last= */ true, keyBytes, value);
+        return blob.toSlice();
+    }
+
+    /** Returns the value of the blob {@code key} of the store at {@code url}. */
+    public ByteSlice decodeBlob(String key, ByteSlice blob, String url) {
+        Supplier<String> subject = () -> "file %s at %s".formatted(key, url);
+        ByteReader payload = new ByteReader(openEnvelope(blob, subject));
+        byte[] keyBytes = ByteSlice.ofUtf8(key).array();
+        if (!Arrays.equals(
+                keyBytes,
+                payload.readBytes(Math.min(keyBytes.length, payload.getRemaining()))
+                        .copyBytes())) {
+            throw refuseValue(subject, "is corrupt: it was written under another name");
+        }
+        return payload.readBytes(payload.getRemaining());
+    }
+
     boolean decodeValue(long offset, @Nullable ByteSlice bytes, ByteWriter value) {
-        if (bytes == null
-                || bytes.length() < HEADER_BYTES
+        ByteSlice payload =
+                openEnvelope(Objects.requireNonNullElse(bytes, ByteSlice.EMPTY), () -> "record at offset " + offset);
+        value.writeBytes(payload.array(), payload.offset(), payload.length());
+        return payload.array()[payload.offset() - 1] == 1;
+    }
+
+    /** Replaces the contents of {@code target}. */
+    private void encodeEnvelope(ByteWriter target, boolean last, ByteSlice prefix, ByteSlice payload) {
+        target.setLength(Integer.BYTES);
+        target.writeByte(version);
+        target.writeByte(last ? 1 : 0);
+        target.writeBytes(prefix.array(), prefix.offset(), prefix.length());
+        target.writeBytes(payload.array(), payload.offset(), payload.length());
+        ByteWriter.putInt(target.getArray(), 0, computeChecksum(target.toSlice()));
+    }
+
+    /** Returns the payload, which follows the header in its array. */
+    private ByteSlice openEnvelope(ByteSlice bytes, Supplier<String> subject) {
+        if (bytes.length() < HEADER_BYTES
                 || ByteReader.getInt(bytes.array(), bytes.offset()) != computeChecksum(bytes)) {
-            throw refuseRecord(offset, "is corrupt: its checksum does not match");
+            throw refuseValue(subject, "is corrupt: its checksum does not match");
         }
         int storedVersion = bytes.array()[bytes.offset() + Integer.BYTES];
         if (storedVersion < FIRST_VERSION || storedVersion > version) {
-            throw refuseRecord(
-                    offset,
+            throw refuseValue(
+                    subject,
                     "has format version %d, but this release reads versions %d to %d; upgrade Bullpen"
                             .formatted(storedVersion, FIRST_VERSION, version));
         }
-        value.writeBytes(bytes.array(), bytes.offset() + HEADER_BYTES, bytes.length() - HEADER_BYTES);
-        return bytes.array()[bytes.offset() + HEADER_BYTES - 1] == 1;
+        return new ByteSlice(bytes.array(), bytes.offset() + HEADER_BYTES, bytes.length() - HEADER_BYTES);
     }
 
     private static int computeChecksum(ByteSlice record) {
@@ -84,9 +124,9 @@ public enum StoredFormat {
         return (int) checksum.getValue();
     }
 
-    private QueryException refuseRecord(long offset, String problem) {
+    private QueryException refuseValue(Supplier<String> subject, String problem) {
         return new QueryException(
                 SqlState.DATA_CORRUPTED,
-                "the %s record at offset %d %s".formatted(name().toLowerCase(Locale.ROOT), offset, problem));
+                "the %s %s %s".formatted(name().toLowerCase(Locale.ROOT), subject.get(), problem));
     }
 }

@@ -3,6 +3,7 @@ package io.bullpen.runtime;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
+import io.bullpen.state.StateLog;
 import java.util.List;
 
 /**
@@ -22,6 +23,23 @@ public interface StatefulOperator extends Operator {
      * The next checkpoint then writes a snapshot.
      */
     void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter);
+
+    /**
+     * Returns the logs that are stored with each snapshot and delta, which therefore need only addresses of their bytes. The
+     * operator closes them in {@link #releaseSharedState}, and counts them in none of its sizes.
+     */
+    default List<StateLog> listLogs() {
+        return List.of();
+    }
+
+    /**
+     * Is {@link #restoreState(List, KeyFilter)} with the {@link #listLogs logs} that the writer had at the last part, which this
+     * operator then owns. A read may have to fetch a file, so an operator that needs all keys should keep the logs and not copy them.
+     */
+    default void restoreState(List<ByteSlice> snapshotAndDeltas, List<StateLog> logs, KeyFilter filter) {
+        logs.forEach(StateLog::close);
+        restoreState(snapshotAndDeltas, filter);
+    }
 
     /**
      * Returns the keys that have state, between any two batches unless {@link #holdsRows}. The operator is discarded
@@ -44,7 +62,7 @@ public interface StatefulOperator extends Operator {
         /** Returns the values of the keys at {@code indexes}, in one vector per key of the operator. */
         Vector[] gatherKeys(int[] indexes);
 
-        /** Writes a snapshot of the keys at {@code indexes}, in time proportional to their state. */
+        /** Writes a snapshot of the keys at {@code indexes}, in time proportional to their state. It refers to no log. */
         void writeSnapshot(ByteWriter target, int[] indexes);
 
         /** Returns a time before which the keys at {@code indexes} have no result without further input, apart from those of a {@code WindowMerge}. */

@@ -8,8 +8,17 @@ final class LogPage {
     static final long NOT_WRITTEN = -1;
 
     final StateLog log;
+    final long index;
 
-    /** Is null while the page is evicted. */
+    /** Counts the log, until it discards the page, and each frozen file. */
+    int referenceCount = 1;
+
+    /** Is true while only {@link #location} has the bytes. */
+    boolean missing;
+
+    PageFile.@Nullable Location location;
+
+    /** Is null while the page is evicted or missing. */
     byte @Nullable [] frame;
 
     long fileOffset = NOT_WRITTEN;
@@ -25,7 +34,18 @@ final class LogPage {
     @Nullable
     FutureTask<?> load;
 
-    LogPage(StateLog log) {
+    LogPage(StateLog log, long index) {
         this.log = log;
+        this.index = index;
+    }
+
+    void setLocation(PageFile.@Nullable Location next) {
+        if (location != null) {
+            location.file().addReferencedBytes(-location.length());
+        }
+        if (next != null) {
+            next.file().addReferencedBytes(next.length());
+        }
+        location = next;
     }
 }

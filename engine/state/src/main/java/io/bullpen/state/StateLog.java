@@ -2,6 +2,7 @@ package io.bullpen.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,8 +30,14 @@ public final class StateLog implements AutoCloseable {
     private long startAddress;
     private long endAddress;
     private long liveBytes;
+    private int ownerCount = 1;
 
-    StateLog(StateStore store, int pageBytes) {
+    /** Includes the pages that only frozen files keep. */
+    private int allocatedPageCount;
+
+    StateLog(StateStore store, int pageBytes, long startAddress, long endAddress) {
+        this.startAddress = startAddress;
+        this.endAddress = endAddress;
         this.store = store;
         this.pageBytes = pageBytes;
         pageShift = Integer.numberOfTrailingZeros(pageBytes);
@@ -70,7 +77,7 @@ public final class StateLog implements AutoCloseable {
         return firstAddress;
     }
 
-    /** Copies {@code length} live bytes from {@code address}. It waits for the disk if they are evicted and not prefetched. */
+    /** Copies {@code length} live bytes from {@code address}. It blocks if they are missing, or evicted and not prefetched. */
     public void readBytes(long address, byte[] target, int offset, int length) {
         checkRange(address, length);
         for (int done = 0; done < length; ) {
@@ -86,7 +93,7 @@ public final class StateLog implements AutoCloseable {
         List<LogPage> evicted = new ArrayList<>();
         for (long index = start >> pageShift; index << pageShift < Math.min(end, endAddress); index++) {
             LogPage page = pages.get(index);
-            if (page != null && page.frame == null) {
+            if (page != null && page.frame == null && !page.missing) {
                 evicted.add(page);
             }
         }
@@ -104,7 +111,7 @@ public final class StateLog implements AutoCloseable {
             LogPage page = getPage(next);
             page.liveBytes -= count;
             if (page.liveBytes == 0 && page != tail) {
-                store.freePage(pages.remove(next >> pageShift));
+                store.releasePage(pages.remove(next >> pageShift));
             }
             next += count;
         }
@@ -118,31 +125,74 @@ public final class StateLog implements AutoCloseable {
         }
     }
 
-    /** Frees all pages. */
+    /** Adds an owner, and returns this log. */
+    public StateLog retain() {
+        ownerCount++;
+        return this;
+    }
+
+    /** Removes an owner. The last one discards all bytes. */
     @Override
     public void close() {
-        pages.values().forEach(store::freePage);
-        pages.clear();
-        tail = null;
-        liveBytes = 0;
-        store.removeLog(this);
+        if (--ownerCount == 0) {
+            pages.values().forEach(store::releasePage);
+            pages.clear();
+            tail = null;
+            liveBytes = 0;
+            removeIfUnused();
+        }
+    }
+
+    Collection<LogPage> getPages() {
+        return pages.values();
+    }
+
+    /** Returns the number of bytes that have been appended to the page at {@code index}. */
+    int getPageLength(long index) {
+        return (int) Math.min(pageBytes, endAddress - (index << pageShift));
+    }
+
+    /** Adds a page that follows all others, and has no frame. */
+    LogPage addPage(long index, int pageLiveBytes) {
+        LogPage page = new LogPage(this, index);
+        page.liveBytes = pageLiveBytes;
+        liveBytes += pageLiveBytes;
+        allocatedPageCount++;
+        pages.put(index, page);
+        if (getPageLength(index) < pageBytes) {
+            tail = page;
+        }
+        return page;
+    }
+
+    void onPageFreed() {
+        allocatedPageCount--;
+        removeIfUnused();
+    }
+
+    /** The first frame grows by doubling, so that a short log needs little memory. */
+    int computeFrameBytes(long index, int length) {
+        return index == 0 ? Integer.highestOneBit(2 * length - 1) : pageBytes;
     }
 
     int getPageBytes() {
         return pageBytes;
     }
 
-    /** The first frame grows by doubling, so that a short log needs little memory. */
-    private LogPage reserveTail(int length) {
-        if (tail == null) {
-            tail = new LogPage(this);
-            pages.put(endAddress >> pageShift, tail);
+    private void removeIfUnused() {
+        if (ownerCount == 0 && allocatedPageCount == 0) {
+            store.removeLog(this);
         }
-        if (tail.frame == null || tail.frame.length < length) {
-            store.resizeFrame(tail, endAddress < pageBytes ? Integer.highestOneBit(2 * length - 1) : pageBytes);
+    }
+
+    private LogPage reserveTail(int length) {
+        LogPage page = tail == null ? addPage(endAddress >> pageShift, 0) : tail;
+        store.fetchIfMissing(page);
+        if (page.frame == null || page.frame.length < length) {
+            store.resizeFrame(page, computeFrameBytes(page.index, length));
             store.onLogGrown();
         }
-        return tail;
+        return page;
     }
 
     private int getPageOffset(long address) {

@@ -32,6 +32,9 @@ public final class StateStore implements AutoCloseable {
     /** This fraction of a thread's share stays in memory even if the account is overdrawn. It holds the prefetched pages. */
     private static final int WORKING_SET_DIVISOR = 16;
 
+    /** While the disk is full, pages may exceed the account by this fraction of its limit. */
+    private static final int OVERDRAFT_DIVISOR = 2;
+
     private final MemoryAccount.Reservation reservation;
     private final ArrayPool framePool;
     private final DiskAccount disk;
@@ -43,6 +46,7 @@ public final class StateStore implements AutoCloseable {
 
     private long residentBytes;
     private long writingBytes;
+    private int pageFileCount;
 
     /** Is set from a failed write until the next attempt. */
     private @Nullable IOException writeFailure;
@@ -80,9 +84,7 @@ public final class StateStore implements AutoCloseable {
 
     public StateLog createLog() {
         int pageBytes = Math.clamp(reservation.getThreadShareBytes() / PAGE_DIVISOR, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-        StateLog log = new StateLog(this, Integer.highestOneBit(pageBytes));
-        logs.add(log);
-        return log;
+        return createLog(Integer.highestOneBit(pageBytes), 0, 0);
     }
 
     /** Evicts pages until the account has its headroom. It waits for the disk only while the account is overdrawn. */
@@ -109,6 +111,17 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
+    /** Throws if {@code unwrittenBytes}, which the disk does not take, have exhausted the memory too. */
+    public void checkOverdraft(long unwrittenBytes) {
+        if (unwrittenBytes > reservation.getThreadShareBytes()
+                && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
+            throw new MemoryExhaustedException(
+                    "neither the memory nor the disk at %s has room for more than %d bytes of pages; add disk space or workers"
+                            .formatted(disk.getDirectory(), unwrittenBytes),
+                    List.of());
+        }
+    }
+
     @Override
     public void close() {
         // Transfers may still use their frames, so none returns to the pool.
@@ -116,10 +129,39 @@ public final class StateStore implements AutoCloseable {
         file.close();
     }
 
+    StateLog createLog(int pageBytes, long startAddress, long endAddress) {
+        StateLog log = new StateLog(this, pageBytes, startAddress, endAddress);
+        logs.add(log);
+        return log;
+    }
+
+    PageFile createPageFile() {
+        return new PageFile(this, pageFileCount++);
+    }
+
     void onLogGrown() {
         writeFailure = null;
         reservation.checkHeap();
         evictPages();
+        if (writeFailure != null) {
+            checkOverdraft(residentBytes);
+        }
+    }
+
+    void fetchIfMissing(LogPage page) {
+        if (page.missing) {
+            Objects.requireNonNull(page.location).file().fetchPages();
+        }
+    }
+
+    /** Gives a page that was missing its {@code bytes}. */
+    void fillPage(LogPage page, ByteSlice bytes) {
+        resizeFrame(page, page.log.computeFrameBytes(page.index, bytes.length()));
+        System.arraycopy(bytes.array(), bytes.offset(), Objects.requireNonNull(page.frame), 0, bytes.length());
+        if (bytes.length() == page.log.getPageBytes()) {
+            page.log.evictablePages.addLast(page);
+        }
+        onLogGrown();
     }
 
     void removeLog(StateLog log) {
@@ -134,6 +176,7 @@ public final class StateStore implements AutoCloseable {
     }
 
     void readPage(LogPage page, int start, byte[] target, int offset, int length) {
+        fetchIfMissing(page);
         try {
             if (page.load != null) {
                 awaitTransfer(page.load);
@@ -168,7 +211,15 @@ public final class StateStore implements AutoCloseable {
         evictPages();
     }
 
-    void freePage(LogPage page) {
+    /** Removes a reference to {@code page}, and frees it with the last. */
+    void releasePage(LogPage page) {
+        if (--page.referenceCount > 0) {
+            return;
+        }
+        if (page.missing) {
+            Objects.requireNonNull(page.location).file().removeMissingPage(page);
+        }
+        page.setLocation(null);
         if (page.write != null) {
             finishWrite(page);
         }
@@ -177,6 +228,7 @@ public final class StateStore implements AutoCloseable {
         if (page.fileOffset != LogPage.NOT_WRITTEN) {
             file.freeBytes(page.fileOffset, page.log.getPageBytes());
         }
+        page.log.onPageFreed();
     }
 
     /** Takes a page of the log that has the most in memory, so that short logs stay there. */

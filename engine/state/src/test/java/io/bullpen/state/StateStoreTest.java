@@ -100,9 +100,10 @@ class StateStoreTest {
         Files.createFile(directory.resolve("spill"));
         try (StateStore store = createStore(Runnable::run)) {
             StateLog log = store.createLog();
-            appendZeros(log, 2 * ACCOUNT_BYTES);
+            appendZeros(log, ACCOUNT_BYTES / 4 * 5);
             assertThatThrownBy(store::requireEviction).isInstanceOf(IOException.class);
-            assertThat(store.getResidentBytes()).isEqualTo(2 * ACCOUNT_BYTES);
+            assertThat(store.getResidentBytes()).isEqualTo(ACCOUNT_BYTES / 4 * 5);
+            assertThatThrownBy(() -> appendZeros(log, ACCOUNT_BYTES)).isInstanceOf(MemoryExhaustedException.class);
 
             Files.delete(directory.resolve("spill"));
             store.requireEviction();

@@ -45,6 +45,7 @@ class ArchitectureTest {
         "org.apache.calcite.., sql",
         "org.apache.kafka.clients.., kafka broker benchmark",
         "org.h2.., session",
+        "software.amazon.awssdk.., storage",
         "picocli.., cli"
     })
     void confinesLibraryToItsModules(String libraryPackage, String modules) {

@@ -88,7 +88,7 @@ public final class CheckpointCollector {
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
 
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
-            timer.completeCheckpoint(whole.byteCount() / checkpoint.countTasks());
+            timer.completeCheckpoint(whole.serializedBytes() / checkpoint.countTasks());
             LOGGER.debug(
                     "checkpoint_time={} end={}",
                     TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),
@@ -98,8 +98,7 @@ public final class CheckpointCollector {
                     checkpoint.replayPoints(),
                     scope.getEpochMillis(),
                     timer.getAgeMillis(),
-                    whole.byteCount());
-            store.deleteFilesBefore(whole.firstOffsets());
+                    whole.serializedBytes() + whole.pageBytes());
         });
     }
 }

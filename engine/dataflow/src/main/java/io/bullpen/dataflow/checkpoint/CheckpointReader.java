@@ -1,86 +1,101 @@
 package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.catalog.StoredFormat;
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.graph.state.StoredState;
-import io.bullpen.dataflow.memory.Page;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.MissingData;
+import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
-import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Reads the state files of one task over one connection, because all tasks of a cluster connect at the same time. */
-final class CheckpointReader {
-
-    /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
-    private static final int PAGE_BYTES = 32 << 10;
-
-    /** A fetch takes at most this fraction of a thread's share of the memory. */
-    private static final int FETCH_DIVISOR = 32;
-
+/** Reads the files of one owner. It uses one connection to the log, because all tasks of a cluster connect at the same time. */
+public final class CheckpointReader {
+    private final CheckpointStorage storage;
     private final Scope scope;
-    private final PageStore pages;
     private final LogReader reader;
     private final String topic;
+    private final long maxFetchBytes;
 
-    private CheckpointReader(Scope scope, PageStore pages, LogReader reader, String topic) {
+    /** {@code maxFetchBytes} bounds the bytes in flight. Files in the blob store stay readable after {@code reader} is closed. */
+    public CheckpointReader(CheckpointStorage storage, Scope scope, LogReader reader, int ownerId, long maxFetchBytes) {
+        this.storage = storage;
         this.scope = scope;
-        this.pages = pages;
         this.reader = reader;
-        this.topic = topic;
+        this.maxFetchBytes = maxFetchBytes;
+        topic = storage.namespace().getCheckpointTopic(ownerId);
     }
 
-    /** Returns the contents of the files that {@code task} wrote to {@code topic} for {@code checkpoint}, and adds them to {@code taskStates}. */
-    static CompletableFuture<StoredState> readTaskState(
-            LogService log,
-            Scope scope,
-            PageStore pages,
-            String topic,
-            Checkpoint checkpoint,
-            int task,
-            List<StoredState> taskStates) {
-        return runWithReader(
-                log,
-                scope,
-                pages,
-                topic,
-                files -> files.listFiles(checkpoint, task).thenCompose(listed -> files.readFiles(listed, taskStates)));
-    }
-
-    /** Runs {@code action} with a reader of {@code topic}, and closes that when the action or the scope ends. */
+    /** Runs {@code action} with a new reader, and closes its connection when the action or the scope ends. */
     static <T> CompletableFuture<T> runWithReader(
-            LogService log,
+            CheckpointStorage storage,
             Scope scope,
-            PageStore pages,
-            String topic,
+            int ownerId,
+            long maxFetchBytes,
             Function<CheckpointReader, CompletableFuture<T>> action) {
-        LogReader reader = log.openReader();
+        LogReader reader = storage.log().openReader();
         // The scope outlives the reader, and must not keep its buffers.
         List<LogReader> openReaders = new CopyOnWriteArrayList<>(List.of(reader));
         scope.addCloseAction(() -> openReaders.forEach(LogReader::close));
-        return action.apply(new CheckpointReader(scope, pages, reader, topic)).whenComplete((_, _) -> {
-            openReaders.clear();
-            reader.close();
-        });
+        return action.apply(new CheckpointReader(storage, scope, reader, ownerId, maxFetchBytes))
+                .whenComplete((_, _) -> {
+                    openReaders.clear();
+                    reader.close();
+                });
     }
 
-    CompletableFuture<List<Checkpoint.StateFile>> listFiles(Checkpoint checkpoint, int task) {
+    /** Returns every file that a restore of {@code checkpoint} may read. */
+    public CompletableFuture<List<StateFile>> listReferencedFiles(Checkpoint checkpoint) {
+        List<StateFile> files = new ArrayList<>();
+        checkpoint.taskStates().forEach(files::addAll);
+        List<StateFile> indexFiles =
+                checkpoint.indexFiles().stream().map(Checkpoint.IndexFile::file).toList();
+        files.addAll(indexFiles);
+        return Pipeline.transferAll(
+                        scope,
+                        indexFiles,
+                        1,
+                        this::readIndex,
+                        index -> index.taskStates().forEach(files::addAll))
+                .thenCompose(_ -> {
+                    List<StateFile> withPages = files.stream()
+                            .filter(file -> file.manifest() != null)
+                            .toList();
+                    withPages.stream()
+                            .flatMap(file -> Stream.ofNullable(file.manifest()))
+                            .forEach(files::add);
+                    return Pipeline.transferAll(
+                            scope,
+                            withPages,
+                            countConcurrentReads(withPages),
+                            this::readManifest,
+                            manifest -> files.addAll(manifest.files().values()));
+                })
+                .thenApply(_ -> files);
+    }
+
+    /** Returns the state files of {@code task}, oldest first. */
+    CompletableFuture<List<StateFile>> listFiles(Checkpoint checkpoint, int task) {
         int firstTask = checkpoint.taskStates().size();
         if (task < firstTask) {
             return CompletableFuture.completedFuture(checkpoint.taskStates().get(task));
@@ -88,77 +103,127 @@ final class CheckpointReader {
         for (Checkpoint.IndexFile index : checkpoint.indexFiles()) {
             int entry = task - firstTask;
             if (entry < index.taskCount()) {
-                ByteWriter contents = new ByteWriter();
-                return readFile(index.file(), part -> contents.writeBytes(part.array(), part.offset(), part.length()))
-                        .thenApply(_ -> StateIndex.decodeIndex(contents.toSlice())
-                                .taskStates()
-                                .get(entry));
+                return readIndex(index.file())
+                        .thenApply(contents -> contents.taskStates().get(entry));
             }
             firstTask += index.taskCount();
         }
         throw new IllegalArgumentException("the checkpoint has no task " + task);
     }
 
-    private CompletableFuture<StoredState> readFiles(List<Checkpoint.StateFile> files, List<StoredState> taskStates) {
-        StoredState contents = new StoredState();
-        taskStates.add(contents);
-        // Large files go straight to the disk, and leave the memory to the operators that restore them.
-        boolean large =
-                files.stream().mapToLong(Checkpoint.StateFile::byteCount).sum()
-                        > pages.getReservation().getThreadShareBytes() / 2;
-        Function<ByteSlice, Page> pageFactory = bytes ->
-                StoredState.allocatePage(() -> large ? pages.addColdPage(bytes) : pages.addPage(bytes), taskStates);
-        CompletableFuture<Void> previous = CompletableFuture.allOf();
-        for (Checkpoint.StateFile file : files) {
-            previous = previous.thenCompose(_ -> readFile(file, part -> addPages(part, pageFactory, contents)))
-                    .thenRunAsync(contents::finishFile, scope);
-        }
-        return previous.thenApply(_ -> contents);
+    CompletableFuture<PageManifest> readManifest(StateFile stateFile) {
+        return stateFile.manifest() == null
+                ? CompletableFuture.completedFuture(new PageManifest(new TreeMap<>()))
+                : readBytes(stateFile.manifest()).thenApply(PageManifest::decodeManifest);
     }
 
-    private static void addPages(ByteSlice part, Function<ByteSlice, Page> pageFactory, StoredState contents) {
-        for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
-            byte[] bytes = source.readBytes(Math.min(PAGE_BYTES, source.getRemaining()))
-                    .copyBytes();
-            contents.addPage(pageFactory.apply(ByteSlice.of(bytes)));
-        }
+    /** Returns how many of {@code files} can be read at a time. */
+    int countConcurrentReads(List<StateFile> files) {
+        return files.stream().allMatch(StateFile::isInBlobStore)
+                ? CheckpointWriter.countConcurrentBlobs(maxFetchBytes)
+                : 1;
     }
 
-    private CompletableFuture<Void> readFile(Checkpoint.StateFile file, Consumer<ByteSlice> partConsumer) {
+    CompletableFuture<ByteSlice> readBytes(StateFile file) {
+        ByteWriter contents = new ByteWriter(Math.toIntExact(file.byteCount()));
+        return readFile(file, part -> contents.writeBytes(part.array(), part.offset(), part.length()))
+                .thenApply(_ -> contents.toSlice());
+    }
+
+    /** Is {@link #readBytes} for a file in the blob store, on the calling thread and without retries. */
+    ByteSlice readBytesBlocking(StateFile file) {
+        ByteWriter contents = new ByteWriter(Math.toIntExact(file.byteCount()));
+        for (String key : file.listBlobKeys()) {
+            ByteSlice part = getBlobCalls(file).runBlocking("read state file " + key, store -> readBlob(store, key));
+            contents.writeBytes(part.array(), part.offset(), part.length());
+        }
+        checkLength(file, contents.getLength());
+        return contents.toSlice();
+    }
+
+    CompletableFuture<Void> readFile(StateFile file, Consumer<ByteSlice> partConsumer) {
         return readRange(file, file.offsets(), partConsumer).thenAccept(byteCount -> checkLength(file, byteCount));
     }
 
     /** Passes the parts of {@code file} within {@code offsets} to {@code partConsumer}, and returns their total length. */
-    CompletableFuture<Long> readRange(
-            Checkpoint.StateFile file, OffsetRange offsets, Consumer<ByteSlice> partConsumer) {
+    CompletableFuture<Long> readRange(StateFile file, OffsetRange offsets, Consumer<ByteSlice> partConsumer) {
         AtomicLong byteCount = new AtomicLong();
-        LogPartition partition = new LogPartition(topic, file.partition());
-        Consumer<RecordCursor> visitor = record -> {
-            ByteSlice key = record.getKey();
-            if (key != null && key.decodeUtf8().equals(file.name())) {
-                ByteWriter payload = new ByteWriter(Math.max(0, record.getValueLength()));
-                StoredFormat.CHECKPOINT.decodeRecord(record, payload);
-                byteCount.addAndGet(payload.getLength());
-                partConsumer.accept(payload.toSlice());
-            }
-        };
-        long fetchBytes = Math.min(file.byteCount(), pages.getReservation().getThreadShareBytes() / FETCH_DIVISOR);
-        return PartitionScanner.scanRange(reader, scope, partition, offsets, fetchBytes, visitor)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        MissingData.translateFailure("the records of state file " + file.name(), failure)))
+        Consumer<ByteSlice> consumer = partConsumer.andThen(part -> byteCount.addAndGet(part.length()));
+        return (file.isInBlobStore() ? readBlobs(file, offsets, consumer) : readRecords(file, offsets, consumer))
                 .thenApply(_ -> byteCount.get());
     }
 
-    void checkLength(Checkpoint.StateFile file, long byteCount) {
+    void checkLength(StateFile file, long byteCount) {
         if (byteCount != file.byteCount()) {
-            throw new QueryException(
-                    SqlState.DATA_CORRUPTED,
-                    "state file %s in %s has %d bytes, expected %d"
-                            .formatted(
-                                    file.name(),
-                                    new LogPartition(topic, file.partition()),
-                                    byteCount,
-                                    file.byteCount()));
+            throw createDamageFailure(file, "has %d bytes, expected %d".formatted(byteCount, file.byteCount()));
         }
+    }
+
+    private CompletableFuture<StateIndex> readIndex(StateFile file) {
+        return readBytes(file).thenApply(StateIndex::decodeIndex);
+    }
+
+    private CompletableFuture<Void> readRecords(StateFile file, OffsetRange offsets, Consumer<ByteSlice> consumer) {
+        Consumer<RecordCursor> visitor = record -> {
+            ByteSlice key = record.getKey();
+            if (key != null && key.decodeUtf8().equals(file.name())) {
+                consumer.accept(decodeRecord(file, record));
+            }
+        };
+        LogPartition partition = new LogPartition(topic, file.partition());
+        return PartitionScanner.scanRange(
+                        reader, scope, partition, offsets, Math.min(file.byteCount(), maxFetchBytes), visitor)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        MissingData.translateFailure("the records of state file " + file.name(), failure)));
+    }
+
+    private ByteSlice decodeRecord(StateFile file, RecordCursor record) {
+        ByteWriter payload = new ByteWriter(Math.max(0, record.getValueLength()));
+        try {
+            StoredFormat.CHECKPOINT.decodeRecord(record, payload);
+        } catch (QueryException refusal) {
+            throw createDamageFailure(file, "is unreadable: " + refusal.getMessage());
+        }
+        return payload.toSlice();
+    }
+
+    private CompletableFuture<Void> readBlobs(StateFile file, OffsetRange parts, Consumer<ByteSlice> consumer) {
+        return Pipeline.transferAll(
+                scope,
+                LongStream.range(parts.start(), parts.end())
+                        .mapToObj(file::formatBlobKey)
+                        .toList(),
+                countConcurrentReads(List.of(file)),
+                key -> getBlobCalls(file).startCall("read state file " + key, store -> readBlob(store, key)),
+                consumer);
+    }
+
+    /** A missing blob is no permanent failure, because another node may have the right store. */
+    private static ByteSlice readBlob(BlobStore store, String key) throws IOException {
+        try {
+            return StoredFormat.CHECKPOINT.decodeBlob(key, store.readBlob(key), store.getUrl());
+        } catch (NoSuchFileException failure) {
+            throw new UncheckedIOException(
+                    "state file %s does not exist at %s; give all nodes the same --state-url, and share a directory among their hosts"
+                            .formatted(key, store.getUrl()),
+                    failure);
+        }
+    }
+
+    private BlobCalls getBlobCalls(StateFile file) {
+        if (storage.blobs() == null) {
+            throw new UncheckedIOException(
+                    "state file %s is not in Kafka; start this node with the --state-url of the others"
+                            .formatted(file.name()),
+                    new NoSuchFileException(file.name()));
+        }
+        return new BlobCalls(storage.blobs(), scope);
+    }
+
+    private QueryException createDamageFailure(StateFile file, String problem) {
+        Object location =
+                file.isInBlobStore() ? getBlobCalls(file).store().getUrl() : new LogPartition(topic, file.partition());
+        return new QueryException(
+                SqlState.DATA_CORRUPTED, "state file %s in %s %s".formatted(file.name(), location, problem));
     }
 }

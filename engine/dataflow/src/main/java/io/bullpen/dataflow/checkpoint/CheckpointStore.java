@@ -1,59 +1,60 @@
 package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.catalog.Checkpoint;
-import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.SourcePoint;
-import io.bullpen.catalog.StoredFormat;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.checkpoint.CheckpointWriter.Target;
 import io.bullpen.dataflow.graph.state.StoredState;
+import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.LogWriter;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;
-import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.state.PageFile;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Writes and reads state files in a dataflow's checkpoint topic. */
+/** Writes and reads the checkpoints and saved queries of one task. */
 public final class CheckpointStore {
     /** The partitions of a checkpoint topic. Tasks beyond this number share partitions. */
     public static final int PARTITION_COUNT = 16;
 
-    private static final int CHUNK_BYTES = 1 << 20;
-    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
+    /** Page files outlive state files, so they take the last partitions, which few tasks leave to them. */
+    private static final int PAGE_PARTITION_COUNT = PARTITION_COUNT / 2;
+
+    /** A restore fetches at most this fraction of a thread's share of the memory at a time. */
+    private static final int FETCH_DIVISOR = 32;
 
     private final TaskAssignment task;
     private final TaskSettings settings;
-    private final LogService log;
-    private final Namespace namespace;
+    private final CheckpointStorage storage;
     private final Scope scope;
     private final PageStore pages;
     private final LogWriter writer;
-    private final String topic;
+    private final CheckpointWriter files;
+    private final PageUploader pageUploader;
     private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
 
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
+
+    private long lastStep;
 
     /** {@code contents} is empty if the state is copied from {@code source}. */
     private record QueryState(
@@ -64,22 +65,15 @@ public final class CheckpointStore {
             List<SourcePoint> replayPoints,
             Map<Integer, ReadPosition> readPositions) {}
 
-    public CheckpointStore(
-            TaskAssignment task,
-            TaskSettings settings,
-            LogService log,
-            Namespace namespace,
-            Scope scope,
-            PageStore pages,
-            LogWriter writer) {
+    public CheckpointStore(TaskAssignment task, TaskHost host, Scope scope, PageStore pages, LogWriter writer) {
         this.task = task;
-        this.settings = settings;
-        this.log = log;
-        this.namespace = namespace;
         this.scope = scope;
         this.pages = pages;
         this.writer = writer;
-        topic = namespace.getCheckpointTopic(task.id().dataflowId());
+        settings = host.getSettings();
+        storage = new CheckpointStorage(host.getLog(), host.getNamespace(), host.getBlobStore());
+        files = new CheckpointWriter(storage, scope, writer, host.getUploadThread(task.id()), settings.maxStepBytes());
+        pageUploader = createPageUploader();
     }
 
     /** Returns the number of consecutive state files that must suffice to restore a task. */
@@ -113,25 +107,23 @@ public final class CheckpointStore {
     }
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
-    public CompletableFuture<List<Checkpoint.StateFile>> writeFile(long step, PageList contents) {
+    public CompletableFuture<CheckpointPart.TaskFiles> writeFile(long step, PageList contents) {
         if (!queryStates.isEmpty()) {
             return commitQueryState(queryStates.remove()).thenComposeAsync(_ -> writeFile(step, contents), scope);
         }
-        return commitFile(topic, Long.toString(step), contents)
-                .thenApplyAsync(
-                        file -> {
-                            chain.addLast(file);
-                            if (chain.size() > settings.chainLength()) {
-                                chain.removeFirst();
-                            }
-                            return List.copyOf(chain);
-                        },
-                        scope);
+        lastStep = step;
+        int ownerId = task.id().dataflowId();
+        String suffix = Long.toString(step);
+        return pageUploader
+                .uploadFiles(createPageTarget(ownerId, suffix), contents.listPageFiles())
+                .thenCompose(upload -> files.extendFile(createTarget(ownerId, suffix), null, contents)
+                        .thenApplyAsync(file -> extendChain(file, upload), scope));
     }
 
     /** Stores a list of state files, after this task's own state file is durable. */
     CompletableFuture<Checkpoint.StateFile> writeIndexFile(List<List<Checkpoint.StateFile>> taskStates) {
-        return commitFile(topic, "index", PageList.of(new StateIndex(taskStates).encodeIndex()));
+        return files.writeFile(
+                createTarget(task.id().dataflowId(), lastStep + ".index"), new StateIndex(taskStates).encodeIndex());
     }
 
     /** Reads the files of each task in {@code checkpoint} whose key groups overlap those of this task. */
@@ -140,60 +132,94 @@ public final class CheckpointStore {
         if (writerCount == 0) {
             return CompletableFuture.completedFuture(List.of());
         }
-        String sourceTopic = namespace.getCheckpointTopic(dataflowId);
+
         int firstKeyGroup = KeyGroups.getFirst(task.id().index(), task.getTaskCount());
         int lastKeyGroup = KeyGroups.getFirst(task.id().index() + 1, task.getTaskCount()) - 1;
         List<StoredState> taskStates = new CopyOnWriteArrayList<>();
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
-                .mapToObj(task ->
-                        CheckpointReader.readTaskState(log, scope, pages, sourceTopic, checkpoint, task, taskStates))
+                .mapToObj(index -> runWithReader(
+                        dataflowId,
+                        reader -> loadTaskState(
+                                new StateLoader(scope, pages, reader, taskStates), dataflowId, checkpoint, index)))
                 .toList());
     }
 
     CompletableFuture<?> commitCheckpoint(Checkpoint checkpoint) {
         PositionLog.Progress progress =
                 new PositionLog.CheckpointProgress(task.id().generation(), checkpoint);
-        return writer.commit(
-                List.of(PositionLog.encodeProgress(namespace, task.id().dataflowId(), progress)));
+        return writer.commit(List.of(
+                PositionLog.encodeProgress(storage.namespace(), task.id().dataflowId(), progress)));
     }
 
-    /** Deletes what precedes the files of a committed checkpoint. After a failure, the next checkpoint does it. */
-    void deleteFilesBefore(Map<Integer, Long> firstOffsets) {
-        firstOffsets.forEach((partition, offset) -> scope.whenDone(
-                log.deleteRecords(new LogPartition(topic, partition), offset),
-                _ -> {},
-                failure -> LOGGER.warn("Cannot delete old checkpoints of {}: {}", topic, failure.getMessage())));
+    private CheckpointPart.TaskFiles extendChain(Checkpoint.StateFile file, PageUploader.Upload upload) {
+        if (chain.size() == settings.chainLength()) {
+            chain.removeFirst();
+        }
+        List<Checkpoint.StateFile> all = Stream.concat(chain.stream(), Stream.of(file.withManifest(upload.manifest())))
+                .toList();
+        chain.addLast(file);
+        return new CheckpointPart.TaskFiles(all, upload.uploadedBytes());
     }
 
+    private CompletableFuture<StoredState> loadTaskState(
+            StateLoader loader, int ownerId, Checkpoint checkpoint, int writerIndex) {
+        return loader.readStateFiles(checkpoint, writerIndex)
+                .thenCompose(_ ->
+                        canKeepFiles(ownerId, checkpoint, loader.getPageFiles().values()))
+                .thenComposeAsync(
+                        kept -> {
+                            if (!kept) {
+                                loader.getPageFiles().keySet().forEach(PageFile::retire);
+                                return loader.loadPages();
+                            }
+                            loader.getPageFiles().forEach(pageUploader::addStoredFile);
+                            if (storage.blobs() == null) {
+                                return loader.loadPages();
+                            }
+                            loader.loadPagesOnDemand();
+                            return CompletableFuture.allOf();
+                        },
+                        scope)
+                .thenApply(_ -> loader.getContents());
+    }
+
+    /** Only the last checkpoint keeps its files for as long as this task may name them, and a standby's start does not stay the last. */
+    private CompletableFuture<Boolean> canKeepFiles(
+            int ownerId, Checkpoint checkpoint, Collection<Checkpoint.StateFile> pageFiles) {
+        boolean continued = ownerId == task.id().dataflowId()
+                && task.getGeneration().active()
+                && checkpoint.countTasks() == task.getTaskCount();
+        return continued && !pageFiles.isEmpty()
+                ? files.isAtTarget(pageFiles.iterator().next(), createPageTarget(ownerId, ""))
+                : CompletableFuture.completedFuture(false);
+    }
+
+    /** A query can be saved again by another dataflow, whose generations have the same numbers. */
     private CompletableFuture<?> commitQueryState(QueryState state) {
-        String queryTopic = namespace.getCheckpointTopic(state.queryId());
+        Target target = createTarget(state.queryId(), "saved" + task.id().dataflowId());
         return state.source() == null
-                ? commitFile(queryTopic, "saved", state.contents())
+                ? createPageUploader()
+                        .uploadFiles(target, state.contents().listPageFiles())
+                        .thenCompose(upload -> files.extendFile(target, null, state.contents())
+                                .thenApply(file -> file.withManifest(upload.manifest())))
                         .thenComposeAsync(file -> commitSavedPart(state, file, List.of()), scope)
-                : copyFiles(state.source(), queryTopic)
+                : copyFiles(state.source(), target)
                         .thenComposeAsync(copies -> commitSavedPart(state, null, copies), scope);
     }
 
     /** Each task copies the files of consecutive writers, so the parts of all tasks list them in their original order. */
-    private CompletableFuture<List<List<Checkpoint.StateFile>>> copyFiles(StateSource source, String queryTopic) {
+    private CompletableFuture<List<List<Checkpoint.StateFile>>> copyFiles(StateSource source, Target target) {
         int writerCount = source.checkpoint().countTasks();
         List<Integer> writers = IntStream.range(0, writerCount)
                 .filter(index -> (long) index * task.getTaskCount() / writerCount
                         == task.id().index())
                 .boxed()
                 .toList();
-        int offsetsPerRead = (int) Math.ceilDiv(settings.maxStepBytes(), 2 * CHUNK_BYTES);
-        return CheckpointReader.runWithReader(
-                log, scope, pages, namespace.getCheckpointTopic(source.ownerId()), reader -> {
-                    StateCopier copier = new StateCopier(
-                            scope,
-                            reader,
-                            source,
-                            offsetsPerRead,
-                            (number, part) -> commitFile(queryTopic, "copy" + number, PageList.of(part)));
-                    return copier.copyTaskStates(writers);
-                });
+        return runWithReader(
+                source.ownerId(),
+                reader -> new StateCopier(scope, reader, files, source, target, settings.maxStepBytes())
+                        .copyTaskStates(writers));
     }
 
     private CompletableFuture<?> commitSavedPart(
@@ -206,35 +232,30 @@ public final class CheckpointStore {
                 state.replayPoints(),
                 state.readPositions(),
                 copiedStates);
-        return writer.commit(List.of(PositionLog.encodeProgress(namespace, state.queryId(), part)));
+        return writer.commit(List.of(PositionLog.encodeProgress(storage.namespace(), state.queryId(), part)));
     }
 
-    private CompletableFuture<Checkpoint.StateFile> commitFile(String fileTopic, String suffix, PageList contents) {
-        String name = task.id().generation() + "." + task.id().index() + "." + suffix;
-        LogPartition partition = new LogPartition(fileTopic, task.id().index() % PARTITION_COUNT);
-
-        long byteCount = contents.getLength();
-        return commitFrom(0, partition, name, contents)
-                .thenApply(offsets -> new Checkpoint.StateFile(name, partition.index(), offsets, byteCount));
+    private <T> CompletableFuture<T> runWithReader(
+            int ownerId, Function<CheckpointReader, CompletableFuture<T>> action) {
+        return CheckpointReader.runWithReader(
+                storage, scope, ownerId, pages.getReservation().getThreadShareBytes() / FETCH_DIVISOR, action);
     }
 
-    /** A transaction copies its bytes twice, so a large file takes several. A page is released once it is written. */
-    private CompletableFuture<OffsetRange> commitFrom(
-            long offset, LogPartition partition, String name, PageList contents) {
-        long endOffset = Math.min(offset + settings.maxStepBytes(), contents.getLength());
-        List<RecordChunk> chunks = new ArrayList<>();
-        for (long start = offset; start < endOffset; start += CHUNK_BYTES) {
-            ByteSlice bytes = contents.readBytes(start, (int) Math.min(CHUNK_BYTES, endOffset - start));
-            chunks.add(StoredFormat.CHECKPOINT.encodeRecords(partition, name, bytes));
-        }
-        contents.releaseBefore(endOffset);
-        CompletableFuture<OffsetRange> head =
-                writer.commit(chunks).thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
-        return endOffset == contents.getLength()
-                ? head
-                : head.thenComposeAsync(
-                        first -> commitFrom(endOffset, partition, name, contents)
-                                .thenApply(rest -> new OffsetRange(first.start(), rest.end())),
-                        scope);
+    private PageUploader createPageUploader() {
+        int stateWriterCount = Math.ceilDiv(task.getTaskCount() - PAGE_PARTITION_COUNT, PARTITION_COUNT);
+        return new PageUploader(
+                scope, files, Math.ceilDiv(task.getTaskCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
+    }
+
+    private Target createTarget(int ownerId, String suffix) {
+        return new Target(
+                ownerId,
+                task.id().index() % PARTITION_COUNT,
+                task.id().generation() + "." + task.id().index() + "." + suffix);
+    }
+
+    private Target createPageTarget(int ownerId, String suffix) {
+        int partition = PARTITION_COUNT - PAGE_PARTITION_COUNT + task.id().index() % PAGE_PARTITION_COUNT;
+        return new Target(ownerId, partition, createTarget(ownerId, suffix).name());
     }
 }

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.data.Position;
 import io.bullpen.environment.Scheduler;
+import java.util.concurrent.TimeUnit;
 
 /** When and where the last checkpoint began. One checkpoint is open at a time. */
 public final class CheckpointTimer {
@@ -10,6 +11,9 @@ public final class CheckpointTimer {
 
     /** Bounds the replay of a recovery. */
     private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 30_000;
+
+    /** Bounds the commits and files of a fast catch-up with little state. */
+    private static final long MIN_PROGRESS_INTERVAL_MILLIS = 2000;
 
     private final Scheduler clock;
     private Position position;
@@ -30,9 +34,20 @@ public final class CheckpointTimer {
         openedMillis = clock.getElapsedMillis();
     }
 
-    /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago. */
+    /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago, by the clock or by progress. */
     public boolean isDue(Position end, long intervalMillis) {
-        return !open && end.isAbove(position) && getAgeMillis() >= intervalMillis;
+        return !open
+                && end.isAbove(position)
+                && (getAgeMillis() >= intervalMillis || isDueByProgress(end, intervalMillis));
+    }
+
+    /** During a catch-up, event time advances faster than the clock, and a recovery would have to replay all of it. */
+    private boolean isDueByProgress(Position end, long intervalMillis) {
+        long progressMillis =
+                TimeUnit.NANOSECONDS.toMillis(end.timeNanos()) - TimeUnit.NANOSECONDS.toMillis(position.timeNanos());
+        return position.timeNanos() != Long.MIN_VALUE
+                && progressMillis / 2 >= intervalMillis
+                && getAgeMillis() >= Math.max(MIN_PROGRESS_INTERVAL_MILLIS, getAffordableIntervalMillis());
     }
 
     /** Returns the position of the open checkpoint, or else of the last complete one. */

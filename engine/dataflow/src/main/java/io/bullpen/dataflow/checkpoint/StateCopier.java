@@ -3,88 +3,87 @@ package io.bullpen.dataflow.checkpoint;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StateFileFilter;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.OffsetRange;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Copies the nodes of one query out of state files. It needs no disk, and memory for only a few records. */
+/** Copies the nodes of one query out of state files. It needs no disk, and memory for only a few records or one page file. */
 final class StateCopier {
     private final Scope scope;
     private final CheckpointReader reader;
+    private final CheckpointWriter writer;
     private final StateSource source;
-    private final int offsetsPerRead;
-    private final BiFunction<Integer, ByteSlice, CompletableFuture<StateFile>> partWriter;
+    private final CheckpointWriter.Target target;
+    private final long maxBufferBytes;
     private int copyCount;
 
-    /** {@code partWriter} takes the number of a copy, and commits its next part. */
+    /** The names of the copies extend that of {@code target}. */
     StateCopier(
             Scope scope,
             CheckpointReader reader,
+            CheckpointWriter writer,
             StateSource source,
-            int offsetsPerRead,
-            BiFunction<Integer, ByteSlice, CompletableFuture<StateFile>> partWriter) {
+            CheckpointWriter.Target target,
+            long maxBufferBytes) {
         this.scope = scope;
         this.reader = reader;
+        this.writer = writer;
         this.source = source;
-        this.offsetsPerRead = offsetsPerRead;
-        this.partWriter = partWriter;
+        this.target = target;
+        this.maxBufferBytes = maxBufferBytes;
     }
 
     /** Returns the copies of the files that each of {@code tasks} wrote. */
     CompletableFuture<List<List<StateFile>>> copyTaskStates(List<Integer> tasks) {
-        return mapSequentially(
+        return Pipeline.mapAll(
+                scope,
                 tasks,
+                1,
                 task -> reader.listFiles(source.checkpoint(), task)
-                        .thenCompose(files -> mapSequentially(files, this::copyFile)));
-    }
-
-    private CompletableFuture<StateFile> copyFile(StateFile original) {
-        FileCopy copy = new FileCopy(original);
-        copy.copyFrom(original.offsets().start());
-        return copy.result;
-    }
-
-    private <T, R> CompletableFuture<List<R>> mapSequentially(
-            List<T> inputs, Function<T, CompletableFuture<R>> mapper) {
-        List<R> results = new ArrayList<>();
-        CompletableFuture<Void> previous = CompletableFuture.allOf();
-        for (T input : inputs) {
-            previous =
-                    previous.thenComposeAsync(_ -> mapper.apply(input), scope).thenAccept(results::add);
-        }
-        return previous.thenApply(_ -> results);
+                        .thenCompose(files -> Pipeline.mapAll(scope, files, 1, file -> new FileCopy(file).copyFile())));
     }
 
     private final class FileCopy {
-        private final int number = copyCount++;
+        private final CheckpointWriter.Target copyTarget = target.withSuffix("copy" + copyCount++);
         private final StateFile original;
         private final StateFileFilter filter = new StateFileFilter(source.savedNamesByName());
-        private final List<StateFile> parts = new ArrayList<>();
-        private final CompletableFuture<StateFile> result = new CompletableFuture<>();
+        private @Nullable StateFile copy;
         private long readBytes;
 
         FileCopy(StateFile original) {
             this.original = original;
         }
 
-        void copyFrom(long startOffset) {
-            long endOffset =
-                    Math.min(startOffset + offsetsPerRead, original.offsets().end());
-            boolean last = endOffset == original.offsets().end();
-            scope.whenDone(
-                    reader.readRange(original, new OffsetRange(startOffset, endOffset), filter::addPart)
-                            .thenComposeAsync(byteCount -> writePart(byteCount, last), scope),
-                    _ -> {
-                        if (last) {
-                            result.complete(combineParts());
-                        } else {
-                            copyFrom(endOffset);
-                        }
-                    });
+        CompletableFuture<StateFile> copyFile() {
+            long offsetsPerRead = Math.ceilDiv(
+                    maxBufferBytes,
+                    2 * (original.isInBlobStore() ? CheckpointWriter.MAX_BLOB_BYTES : CheckpointWriter.CHUNK_BYTES));
+            long end = original.offsets().end();
+            List<OffsetRange> ranges =
+                    CheckpointWriter.listStarts(original.offsets().start(), end, offsetsPerRead).stream()
+                            .map(start -> new OffsetRange(start, Math.min(start + offsetsPerRead, end)))
+                            .toList();
+            return Pipeline.transferAll(scope, ranges, 1, this::copyRange, _ -> {})
+                    .thenCompose(_ -> original.manifest() == null
+                                    || filter.getPageFileNumbers().isEmpty()
+                            ? CompletableFuture.completedFuture(Objects.requireNonNull(copy))
+                            : reader.readManifest(original).thenCompose(this::copyPageFiles));
+        }
+
+        private CompletableFuture<Void> copyRange(OffsetRange offsets) {
+            return reader.readRange(original, offsets, filter::addPart)
+                    .thenComposeAsync(
+                            byteCount -> writePart(
+                                    byteCount,
+                                    offsets.end() == original.offsets().end()),
+                            scope);
         }
 
         private CompletableFuture<Void> writePart(long inputBytes, boolean last) {
@@ -95,17 +94,25 @@ final class StateCopier {
             ByteSlice output = filter.takeOutput(last);
             return output.length() == 0
                     ? CompletableFuture.allOf()
-                    : partWriter.apply(number, output).thenAccept(parts::add);
+                    : writer.extendFile(copyTarget, copy, PageList.of(output)).thenAccept(file -> copy = file);
         }
 
-        private StateFile combineParts() {
-            StateFile first = parts.getFirst();
-            return new StateFile(
-                    first.name(),
-                    first.partition(),
-                    new OffsetRange(
-                            first.offsets().start(), parts.getLast().offsets().end()),
-                    parts.stream().mapToLong(StateFile::byteCount).sum());
+        private CompletableFuture<StateFile> copyPageFiles(PageManifest manifest) {
+            NavigableMap<Integer, StateFile> copies = new TreeMap<>();
+            return Pipeline.transferAll(
+                            scope,
+                            List.copyOf(filter.getPageFileNumbers()),
+                            1,
+                            number -> reader.readBytes(Objects.requireNonNull(
+                                            manifest.files().get(number)))
+                                    .thenComposeAsync(
+                                            bytes -> writer.writeFile(copyTarget.withSuffix("pages" + number), bytes),
+                                            scope)
+                                    .thenApply(file -> Map.of(number, file)),
+                            copies::putAll)
+                    .thenCompose(_ -> writer.writeFile(
+                            copyTarget.withSuffix("manifest"), new PageManifest(copies).encodeManifest()))
+                    .thenApply(Objects.requireNonNull(copy)::withManifest);
         }
     }
 }

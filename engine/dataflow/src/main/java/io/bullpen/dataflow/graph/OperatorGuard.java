@@ -4,6 +4,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
 import io.bullpen.state.MemoryExhaustedException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Attributes the failures and the time of one plan node to {@code queryIds}, the queries downstream of it. */
@@ -57,9 +58,11 @@ record OperatorGuard(List<Integer> queryIds, OperatorTimer timer) {
         };
     }
 
-    /** An operator calls those downstream of it, so the innermost guard knows the fewest queries. */
+    /** An operator calls those downstream of it, so the innermost guard knows the fewest queries. No query causes an I/O failure. */
     private RuntimeException attributeFailure(Throwable failure) {
-        return failure instanceof OperatorException || failure instanceof MemoryExhaustedException
+        return failure instanceof OperatorException
+                        || failure instanceof MemoryExhaustedException
+                        || failure instanceof UncheckedIOException
                 ? (RuntimeException) failure
                 : new OperatorException(queryIds, failure);
     }

@@ -7,15 +7,25 @@ import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker provides to its tasks. Any task's thread may call it. */
 public interface TaskHost {
     LogService getLog();
 
     Namespace getNamespace();
+
+    /** Returns the store for new checkpoint files, or null if they go to the log. */
+    @Nullable
+    BlobStore getBlobStore();
+
+    /** Returns the thread that compresses the checkpoint files of {@code task} for the log. */
+    Executor getUploadThread(TaskId task);
 
     TaskSettings getSettings();
 

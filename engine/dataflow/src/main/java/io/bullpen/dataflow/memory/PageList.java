@@ -2,16 +2,20 @@ package io.bullpen.dataflow.memory;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.state.PageFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
-/** A byte sequence of any length, which consists of pages and holds a reference to each. */
+/** A byte sequence of any length, which consists of pages and holds a reference to each. It can name {@link PageFile}s. */
 public final class PageList {
     private final List<Page> pages = new ArrayList<>();
     private final LongArrayList startOffsets = new LongArrayList();
+    private final SequencedSet<PageFile> pageFiles = new LinkedHashSet<>();
     private long length;
     private int releasedCount;
 
@@ -36,6 +40,16 @@ public final class PageList {
     /** Appends the pages of {@code other}, which must not be used afterwards. */
     public void addPages(PageList other) {
         other.pages.forEach(this::addPage);
+        pageFiles.addAll(other.pageFiles);
+    }
+
+    /** Notes that the bytes name {@code files}, which must be stored with them. */
+    public void addPageFiles(List<PageFile> files) {
+        pageFiles.addAll(files);
+    }
+
+    public List<PageFile> listPageFiles() {
+        return List.copyOf(pageFiles);
     }
 
     public long getLength() {
@@ -83,6 +97,7 @@ public final class PageList {
 
     public void release() {
         releaseBefore(length);
+        pageFiles.forEach(PageFile::releasePages);
     }
 
     private int findPage(long offset) {

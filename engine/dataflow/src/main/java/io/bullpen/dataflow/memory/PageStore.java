@@ -9,15 +9,11 @@ import io.bullpen.state.SpillFile;
 import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** The byte sequences that wait in one task, and its {@link StateStore}. Only that task's thread calls it. */
 public final class PageStore implements AutoCloseable {
     /** Pages may use this fraction of a thread's share even if state has to be evicted. */
     private static final int GUARANTEED_DIVISOR = 4;
-
-    /** While the disk is full, pages may exceed the account by this fraction of its limit. */
-    private static final int OVERDRAFT_DIVISOR = 2;
 
     private final MemoryAccount.Reservation reservation;
     private final ArrayPool arrayPool;
@@ -102,13 +98,7 @@ public final class PageStore implements AutoCloseable {
     }
 
     private Page createOverdraftPage(ByteSlice bytes) {
-        if (memoryBytes > reservation.getThreadShareBytes()
-                && -reservation.getFreeBytes() > reservation.getLimitBytes() / OVERDRAFT_DIVISOR) {
-            throw new MemoryExhaustedException(
-                    "neither the memory nor the disk at %s has room for %d more bytes; add disk space or workers"
-                            .formatted(file.getDisk().getDirectory(), bytes.length()),
-                    List.of());
-        }
+        store.checkOverdraft(memoryBytes);
         return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length(), ArrayPool.NONE);
     }
 

@@ -3,49 +3,48 @@ package io.bullpen.dataflow.protocol;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.SourcePoint;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Reports that the state of consecutive tasks at the open checkpoint is durable.
  *
- * @param firstOffsets by partition of the checkpoint topic, the first offset that the state of these tasks needs
- * @param byteCount the state that they wrote for this checkpoint
+ * @param serializedBytes the size of the state files that they wrote for this checkpoint
+ * @param pageBytes the size of the new page files
  */
 public record CheckpointPart(
         List<SourcePoint> replayPoints,
         List<List<Checkpoint.StateFile>> taskStates,
         List<Checkpoint.IndexFile> indexFiles,
-        Map<Integer, Long> firstOffsets,
-        long byteCount)
+        long serializedBytes,
+        long pageBytes)
         implements TaskMessage {
-    public static CheckpointPart ofTask(List<SourcePoint> replayPoints, List<Checkpoint.StateFile> files) {
-        Checkpoint.StateFile oldest = files.getFirst();
+    /** The state files from which one task can be restored, oldest first, and the size of its new page files. */
+    public record TaskFiles(List<Checkpoint.StateFile> files, long pageBytes) {}
+
+    public static CheckpointPart ofTask(List<SourcePoint> replayPoints, TaskFiles task) {
         return new CheckpointPart(
                 replayPoints,
-                List.of(files),
+                List.of(task.files()),
                 List.of(),
-                Map.of(oldest.partition(), oldest.offsets().start()),
-                files.getLast().byteCount());
+                task.files().getLast().byteCount(),
+                task.pageBytes());
     }
 
     /** Adds the part of the tasks that follow these. */
     public CheckpointPart combine(CheckpointPart next) {
-        Map<Integer, Long> offsets = new TreeMap<>(firstOffsets);
-        next.firstOffsets.forEach((partition, offset) -> offsets.merge(partition, offset, Math::min));
+
         return new CheckpointPart(
                 concatenateLists(replayPoints, next.replayPoints),
                 concatenateLists(taskStates, next.taskStates),
                 concatenateLists(indexFiles, next.indexFiles),
-                offsets,
-                byteCount + next.byteCount);
+                serializedBytes + next.serializedBytes,
+                pageBytes + next.pageBytes);
     }
 
-    /** Replaces {@code taskStates} by {@code file}, which lists them and follows one of them in its partition. */
+    /** Replaces {@code taskStates} by {@code file}, which lists them . */
     public CheckpointPart withIndexFile(Checkpoint.StateFile file) {
         var indexFile = new Checkpoint.IndexFile(taskStates.size(), file);
-        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), firstOffsets, byteCount);
+        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), serializedBytes, pageBytes);
     }
 
     private static <T> List<T> concatenateLists(List<T> first, List<T> second) {

@@ -70,8 +70,7 @@ public final class Task {
                         scope.close();
                         return;
                     }
-                    CheckpointStore store = new CheckpointStore(
-                            assignment, host.getSettings(), host.getLog(), namespace, scope, pages, stateWriter.join());
+                    CheckpointStore store = new CheckpointStore(assignment, host, scope, pages, stateWriter.join());
                     scope.whenDone(
                             store.readOverlappingFiles(id.dataflowId(), assignment.getCheckpoint()),
                             files -> run(

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.state.StoredState;
@@ -10,6 +11,7 @@ import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
 import io.bullpen.state.DiskAccount;
 import io.bullpen.state.MemoryAccount;
+import io.bullpen.state.PageFile;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ final class GraphDriver {
                 .map(table -> new BoxedSource(table, random))
                 .toList();
         private final List<PageList> stateFiles = new ArrayList<>();
+        private final Map<Integer, ByteSlice> pageFiles = new HashMap<>();
         private final PageStore pages = new PageStore(
                 new MemoryAccount(memoryRandom.nextBoolean() ? 1L << 40 : 1L << memoryRandom.nextInt(10, 20), 1),
                 new DiskAccount(Path.of(System.getProperty("java.io.tmpdir")), 1));
@@ -112,7 +115,8 @@ final class GraphDriver {
             var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
             TaskGraph graph = OperatorGraph.create(
                     plan, scenario.computeReferenceRows(timeNanos), location, started.get(index).pages);
-            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier.stateFiles)));
+            PageStore pages = started.get(index).pages;
+            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, pages)));
             started.get(index).graph = graph;
         }
         tasks.forEach(task -> task.pages.close());
@@ -175,18 +179,32 @@ final class GraphDriver {
         for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
             file.addPages(task.graph.writeState(stage, chainLength));
         }
+        for (PageFile pageFile : file.listPageFiles()) {
+            if (pageFile.isFrozen()) {
+                task.pageFiles.put(pageFile.getNumber(), pageFile.takeBytes());
+            }
+        }
+        task.pageFiles
+                .keySet()
+                .retainAll(
+                        file.listPageFiles().stream().map(PageFile::getNumber).toList());
         task.stateFiles.add(file);
         if (task.stateFiles.size() > chainLength) {
             task.stateFiles.removeFirst().release();
         }
     }
 
-    private static StoredState readFiles(List<PageList> files) {
+    /** The pages of logs are fetched when they are first read. */
+    private static StoredState readFiles(DrivenTask writer, PageStore pages) {
         StoredState state = new StoredState();
-        for (PageList file : files) {
+        for (PageList file : writer.stateFiles) {
             file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
             state.finishFile();
         }
+        state.openLogs(pages.getStateStore()).forEach((number, file) -> {
+            file.retire();
+            file.setSource(() -> writer.pageFiles.get(number));
+        });
         return state;
     }
 }

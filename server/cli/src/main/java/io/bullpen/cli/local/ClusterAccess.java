@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kafkaConfig a file of Kafka client properties
  * @param tableAccess the value of the nodes' {@code --table-access}
+ * @param stateUrl the value of the nodes' {@code --state-url}
  */
 public record ClusterAccess(
         String prefix,
         @Nullable Path kafkaConfig,
         @Nullable Path credentialsDirectory,
-        @Nullable String tableAccess) {
-    public static final ClusterAccess DEFAULT = new ClusterAccess(Namespace.DEFAULT.prefix(), null, null, null);
+        @Nullable String tableAccess,
+        @Nullable String stateUrl) {
+    public static final ClusterAccess DEFAULT = new ClusterAccess(Namespace.DEFAULT.prefix(), null, null, null, null);
 
     public ClusterAccess {
         kafkaConfig = kafkaConfig == null ? null : kafkaConfig.toAbsolutePath().normalize();
@@ -41,7 +43,8 @@ public record ClusterAccess(
                 newPrefix != null ? newPrefix : prefix,
                 newKafkaConfig != null ? newKafkaConfig : kafkaConfig,
                 newCredentialsDirectory != null ? newCredentialsDirectory : credentialsDirectory,
-                tableAccess);
+                tableAccess,
+                stateUrl);
     }
 
     /** Returns the options of a coordinator or a worker, by name. */
@@ -55,6 +58,9 @@ public record ClusterAccess(
         }
         if (tableAccess != null) {
             options.put("table-access", tableAccess);
+        }
+        if (stateUrl != null) {
+            options.put("state-url", stateUrl);
         }
         return options;
     }

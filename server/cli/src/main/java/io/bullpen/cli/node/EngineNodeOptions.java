@@ -1,7 +1,9 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.Transport;
 import io.bullpen.exchange.transport.NettyTransport;
@@ -9,7 +11,9 @@ import io.bullpen.exchange.transport.TransportSettings;
 import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.kafka.TableAccess;
 import io.bullpen.security.Credentials;
+import io.bullpen.storage.BlobStores;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,6 +47,13 @@ final class EngineNodeOptions {
             description = "With --credentials, the addresses, files and variables that table options may name.")
     private @Nullable String tableAccess;
 
+    @Option(
+            names = "--state-url",
+            paramLabel = "URL",
+            description =
+                    "Store checkpoints in file:///DIRECTORY or s3://BUCKET/PREFIX, the same for all nodes. Default: Kafka.")
+    private @Nullable URI stateUrl;
+
     int getPort() {
         return port;
     }
@@ -73,6 +84,7 @@ final class EngineNodeOptions {
     NodeEnvironment openEnvironment(
             String host, @Nullable Credentials credentials, Consumer<KafkaLogService> logConfigurer)
             throws IOException, InterruptedException {
+        BlobStore blobs = openBlobStore();
         Transport transport = new NettyTransport(TransportSettings.of(host, port, host, credentials));
         TableAccess access = credentials == null
                 ? TableAccess.UNRESTRICTED
@@ -83,7 +95,16 @@ final class EngineNodeOptions {
                 new ThreadScheduler("control"),
                 transport,
                 log.withRemoteTopics(),
+                blobs,
                 kafka.getNamespace(),
                 NodeLifecycle::exitOnFailure);
+    }
+
+    private @Nullable BlobStore openBlobStore() {
+        try {
+            return stateUrl == null ? null : BlobStores.openStore(stateUrl);
+        } catch (IllegalArgumentException failure) {
+            throw new CommandException("--state-url is invalid: " + failure.getMessage(), failure);
+        }
     }
 }

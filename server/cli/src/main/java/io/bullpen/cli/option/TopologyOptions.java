@@ -72,6 +72,12 @@ public final class TopologyOptions {
             description = "With --credentials, the addresses, files and variables that table options may name.")
     private @Nullable String tableAccess;
 
+    @Option(
+            names = "--state-url",
+            paramLabel = "URL",
+            description = "Store checkpoints in file:///DIRECTORY or s3://BUCKET/PREFIX. Default: Kafka.")
+    private @Nullable String stateUrl;
+
     public Optional<Integer> findBasePort() {
         return Optional.ofNullable(basePort);
     }
@@ -87,7 +93,8 @@ public final class TopologyOptions {
                 base.access().prefix(),
                 base.access().kafkaConfig(),
                 removesCredentials ? null : base.access().credentialsDirectory(),
-                tableAccess != null ? tableAccess : base.access().tableAccess());
+                tableAccess != null ? tableAccess : base.access().tableAccess(),
+                stateUrl != null ? stateUrl : base.access().stateUrl());
         return new ClusterTopology(
                 Objects.requireNonNullElse(workerCount, base.workerCount()),
                 Objects.requireNonNullElse(coordinatorCount, base.coordinatorCount()),

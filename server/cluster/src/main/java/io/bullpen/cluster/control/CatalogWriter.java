@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's writer. All leaders use one transactional ID, so opening it fences the predecessor. Any failure ends
@@ -24,6 +25,7 @@ public final class CatalogWriter {
     private final LogPartition leasePartition;
     private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> lastRenewal = lastCommit;
+    private @Nullable CompletableFuture<Catalog> lastAppend;
     private CompletableFuture<Void> lastChunk = CompletableFuture.allOf();
 
     public CatalogWriter(Scope term, CatalogLog catalogLog, LogWriter writer, Namespace namespace) {
@@ -45,13 +47,19 @@ public final class CatalogWriter {
     public CompletableFuture<Catalog> appendChanges(List<CatalogChange> changes) {
         CatalogLog.Transaction transaction =
                 new CatalogLog.Transaction(getCatalog().version() + 1, changes);
-        return commitChunks(catalogLog.encodeChunks(transaction))
+        lastAppend = commitChunks(catalogLog.encodeChunks(transaction))
                 .thenApplyAsync(
                         _ -> {
                             catalogLog.applyCommitted(transaction);
                             return getCatalog();
                         },
                         term);
+        return lastAppend;
+    }
+
+    /** Returns a catalog that includes the transaction in progress. */
+    public CompletableFuture<Catalog> awaitCatalog() {
+        return lastAppend == null || lastAppend.isDone() ? CompletableFuture.completedFuture(getCatalog()) : lastAppend;
     }
 
     /** Shows the standbys that this leader can still write. Renewals do not queue, so slow ones starve nothing. */

@@ -14,8 +14,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains the checkpoint for one planned generation. One that starts right after a checkpoint replays least, and has the
- * most time to read its files before they are deleted.
+ * Obtains the checkpoint for one planned generation. One that starts right after a checkpoint replays least.
  */
 final class StartCheckpoint {
     /** The longest wait for a new checkpoint. It exceeds the default checkpoint interval. */

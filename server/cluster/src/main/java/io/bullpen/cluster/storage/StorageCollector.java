@@ -11,6 +11,8 @@ import io.bullpen.cluster.control.CatalogWriter;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.membership.GenerationWriters;
 import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.dataflow.checkpoint.BlobCalls;
+import io.bullpen.dataflow.checkpoint.CheckpointStorage;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
@@ -30,12 +32,14 @@ import org.slf4j.LoggerFactory;
 public final class StorageCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageCollector.class);
     private static final int POLL_MILLIS = 1000;
+    private static final int BLOB_POLL_MILLIS = 30_000;
 
     /** The position topic is truncated when it spans this many offsets, plus the next constant for each key. */
     private static final int MIN_OFFSET_COUNT = 500;
 
     private static final int OFFSETS_PER_KEY = 50;
 
+    private final CheckpointStorage storage;
     private final LogService log;
     private final Namespace namespace;
     private final CatalogWriter writer;
@@ -56,6 +60,7 @@ public final class StorageCollector {
 
     public StorageCollector(
             NodeEnvironment environment, CatalogWriter writer, Supplier<ClusterStatus> status, Scope term) {
+        storage = environment.getCheckpointStorage();
         log = environment.log();
         namespace = environment.namespace();
         this.writer = writer;
@@ -64,6 +69,11 @@ public final class StorageCollector {
     }
 
     public void start() {
+        new CheckpointSweeper(storage, writer, status, term).start();
+        if (storage.blobs() != null) {
+            BlobCalls calls = new BlobCalls(storage.blobs(), term);
+            term.repeatWithDelay(BLOB_POLL_MILLIS, () -> deleteUnusedBlobs(calls));
+        }
         for (DataflowEntry dataflow : writer.getCatalog().dataflows().values()) {
             if (!dataflow.proposeGeneration().tasks().isEmpty()) {
                 inheritedGenerations.put(dataflow.id(), getLastActiveNumber(dataflow));
@@ -108,6 +118,26 @@ public final class StorageCollector {
                             return deleteStorage(snapshot, unusedIds);
                         },
                         term);
+    }
+
+    /** Lists all blobs, because a task that has been replaced can write one after its owner has been deleted. */
+    private CompletableFuture<?> deleteUnusedBlobs(BlobCalls calls) {
+        Catalog catalog = writer.getCatalog();
+        return storage.findClusterPrefix()
+                .thenCompose(prefix -> calls.startCall("list state files", store -> store.listKeys(prefix))
+                        .thenComposeAsync(
+                                keys -> {
+                                    Set<Integer> usedIds = listUsedIds(catalog);
+                                    usedIds.addAll(listUsedIds(writer.getCatalog()));
+                                    return calls.deleteBlobs(keys.stream()
+                                            .filter(key -> CheckpointStorage.parseOwnerId(prefix, key)
+                                                    .filter(id -> id < catalog.nextId()
+                                                            && !usedIds.contains(id)
+                                                            && !canBeSuspendedAgain(id))
+                                                    .isPresent())
+                                            .toList());
+                                },
+                                term));
     }
 
     private static int getLastActiveNumber(DataflowEntry dataflow) {

@@ -19,6 +19,7 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.task.Task;
+import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.CpuMeter;
 import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.PriorityScheduler;
@@ -38,9 +39,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,7 +116,7 @@ public final class Worker implements AutoCloseable {
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
-        host = new Host(settings, threadFactory.apply("disk"));
+        host = new Host(settings, threadFactory);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
         archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, threadFactory.apply("archive"));
     }
@@ -389,15 +393,21 @@ public final class Worker implements AutoCloseable {
     }
 
     private final class Host implements TaskHost {
+        private static final int THREADS_PER_UPLOAD_THREAD = 4;
+
+        private final List<Scheduler> uploadThreads;
         private final TaskSettings settings;
         private final PlanCache planCache = new PlanCache();
 
         private final DiskAccount disk;
 
-        Host(TaskSettings settings, Scheduler diskThread) {
+        Host(TaskSettings settings, Function<String, Scheduler> threadFactory) {
             this.settings = settings;
 
-            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), diskThread);
+            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), threadFactory.apply("disk"));
+            uploadThreads = IntStream.range(0, Math.ceilDiv(identity.threadCount(), THREADS_PER_UPLOAD_THREAD))
+                    .mapToObj(index -> threadFactory.apply("upload-" + index))
+                    .toList();
         }
 
         @Override
@@ -413,6 +423,16 @@ public final class Worker implements AutoCloseable {
         @Override
         public Namespace getNamespace() {
             return environment.namespace();
+        }
+
+        @Override
+        public @Nullable BlobStore getBlobStore() {
+            return environment.blobs();
+        }
+
+        @Override
+        public Executor getUploadThread(TaskId task) {
+            return uploadThreads.get(task.index() % uploadThreads.size());
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
 import io.bullpen.reference.verification.VerificationReport;
+import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
@@ -34,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run: a random cluster, feed, statements and faults, followed by a check of everything committed. A negative
@@ -51,6 +53,7 @@ public final class Scenario {
     private final Simulator simulator;
     private final RandomGenerator random;
     private final SimulatedCluster cluster;
+    private final @Nullable SimulatedBlobStore blobs;
     private final List<SimulatedFeed> feeds;
     private final SimulatedClient client;
     private final ResultTopicFaults topicFaults;
@@ -118,6 +121,8 @@ public final class Scenario {
                 spillDirectory);
         cluster = new SimulatedCluster(
                 simulator, settings, seed % 5 == 0 ? new GroupChooser(0, 1) : GroupChooser.DEFAULT);
+        blobs = Math.floorMod(seed, 7) < 3 ? new SimulatedBlobStore(simulator) : null;
+        cluster.setBlobStore(blobs);
         List<String> topics = seed < 0 ? SimulatedFeed.TOPICS : List.of(SimulatedFeed.TOPIC);
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))
@@ -229,6 +234,9 @@ public final class Scenario {
 
     private void runFaults(int faultCount) {
         scheduleRandomly(faultCount, this::injectFault);
+        if (blobs != null) {
+            scheduleRandomly(random.nextInt(4), () -> injectBlobFault(blobs));
+        }
         scheduleRandomly(
                 random.nextInt(2),
                 () -> cluster.getLog().throttleClients(random.nextInt(1, MAX_FAULT_MILLIS), MAX_FAULT_MILLIS));
@@ -328,6 +336,15 @@ public final class Scenario {
             nodes.forEach(cluster::restartNode);
             log.setFailureProbability(0);
         });
+    }
+
+    private void injectBlobFault(SimulatedBlobStore store) {
+        int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
+        switch (random.nextInt(3)) {
+            case 0 -> store.slowDown(random.nextInt(1, 3000), durationMillis);
+            case 1 -> store.fillUp(durationMillis);
+            default -> store.disconnect(durationMillis);
+        }
     }
 
     private void checkStepCredits() {

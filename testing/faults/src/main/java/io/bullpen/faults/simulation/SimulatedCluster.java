@@ -12,6 +12,7 @@ import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
 import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedNetwork;
 import io.bullpen.simulation.SimulatedProcess;
@@ -30,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Coordinators and workers on one simulator. A node's name is also its address. */
 public final class SimulatedCluster {
@@ -42,6 +44,8 @@ public final class SimulatedCluster {
     private final SortedMap<String, SimulatedProcess> processes = new TreeMap<>();
     private final SortedMap<String, CoordinatorNode> coordinators = new TreeMap<>();
     private final SortedMap<String, Worker> workers = new TreeMap<>();
+
+    private @Nullable SimulatedBlobStore blobs;
 
     private record CoordinatorNode(
             Coordinator coordinator, CatalogEditor editor, List<CompletableFuture<?>> pendingStatements) {}
@@ -60,6 +64,11 @@ public final class SimulatedCluster {
 
     public SimulatedLog getLog() {
         return log;
+    }
+
+    /** Sets the {@code --state-url} of the nodes that start later. */
+    public void setBlobStore(@Nullable SimulatedBlobStore store) {
+        blobs = store;
     }
 
     public SimulatedNetwork getNetwork() {
@@ -207,6 +216,7 @@ public final class SimulatedCluster {
                 process.createThread(),
                 network.createTransport(process, name),
                 log.connect(process),
+                blobs == null ? null : blobs.connect(process),
                 Namespace.DEFAULT,
                 failure -> {
                     throw new AssertionError("node " + name + " failed", failure);

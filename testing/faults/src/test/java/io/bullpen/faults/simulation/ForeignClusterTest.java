@@ -231,6 +231,7 @@ class ForeignClusterTest extends ClusterFixture {
                 process.createThread(),
                 cluster.getNetwork().createTransport(process, address),
                 copiedLog.connect(process),
+                /* blobs= */ null,
                 Namespace.DEFAULT,
                 failure -> {
                     throw new AssertionError("node " + address + " failed", failure);

@@ -5,12 +5,17 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.state.LogRestorer;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** Selects and renames the nodes of one state file as its parts arrive. It buffers at most one header and one directory. */
 public final class StateFileFilter {
     private final Map<String, String> newNamesByName;
     private final PageList input = new PageList();
+    private final NavigableSet<Integer> pageFileNumbers = new TreeSet<>();
     private long offset;
     private int remainingEntryCount;
 
@@ -27,6 +32,11 @@ public final class StateFileFilter {
     /** Takes ownership of the next {@code part} of the file. */
     public void addPart(ByteSlice part) {
         input.addPage(Page.of(part));
+    }
+
+    /** Returns the numbers of the page files that the result names so far. */
+    public NavigableSet<Integer> getPageFileNumbers() {
+        return pageFileNumbers;
     }
 
     /** Returns the next bytes of the result. They are not empty if {@code inputComplete}. */
@@ -65,10 +75,15 @@ public final class StateFileFilter {
         int length = header.readInt();
         long contentOffset = offset + bytes.length() - header.getRemaining();
         long pageBytes = 0;
+        if ((kind == StateFileWriter.DIRECTORY || kind == StateFileWriter.LOGS)
+                && contentOffset + length > input.getLength()) {
+            return false;
+        }
+        if (kind == StateFileWriter.LOGS && newName != null) {
+            Arrays.stream(LogRestorer.readFileNumbers(new ByteReader(input.readBytes(contentOffset, length))))
+                    .forEach(pageFileNumbers::add);
+        }
         if (kind == StateFileWriter.DIRECTORY) {
-            if (contentOffset + length > input.getLength()) {
-                return false;
-            }
             for (ByteReader directory = new ByteReader(input.readBytes(contentOffset, length));
                     directory.getRemaining() > 0; ) {
                 pageBytes += StateFileReader.DirectoryEntry.readEntry(directory).length();

@@ -6,7 +6,9 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.state.LogRestorer;
 import io.bullpen.state.MemoryExhaustedException;
+import io.bullpen.state.StateLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -70,6 +72,11 @@ public final class StateFileReader {
 
         private final Map<Integer, StoredPage> pagesByNumber = new LinkedHashMap<>();
 
+        /** Is null if the node has no logs. */
+        private @Nullable ByteSlice logDirectory;
+
+        private @Nullable List<StateLog> logs;
+
         /** Why the state was not kept, or null. */
         private @Nullable MemoryExhaustedException exhaustion;
 
@@ -93,6 +100,16 @@ public final class StateFileReader {
             };
         }
 
+        void openLogs(LogRestorer restorer) {
+            if (logDirectory != null) {
+                logs = restorer.openLogs(logDirectory);
+            }
+        }
+
+        List<StateLog> getLogs() {
+            return logDirectory == null ? List.of() : Objects.requireNonNull(logs, "the logs are not open");
+        }
+
         long getLargestPartBytes() {
             return chain.stream().mapToLong(Extent::length).max().orElseThrow();
         }
@@ -114,6 +131,16 @@ public final class StateFileReader {
 
         public void release() {
             streamExtents().forEach(Extent::release);
+            streamOpenLogs().forEach(StateLog::close);
+        }
+
+        private long countBytes() {
+            return streamExtents().mapToLong(Extent::length).sum()
+                    + streamOpenLogs().mapToLong(StateLog::getLiveBytes).sum();
+        }
+
+        private Stream<StateLog> streamOpenLogs() {
+            return logs == null ? Stream.empty() : logs.stream();
         }
 
         private Stream<Extent> streamExtents() {
@@ -141,8 +168,11 @@ public final class StateFileReader {
     /** Adds the bytes that this reader keeps of each node to {@code bytesByNodeId}. */
     void countBytes(Map<String, Long> bytesByNodeId) {
         List.of(states, previousStates)
-                .forEach(byId -> byId.forEach((nodeId, state) -> state.streamExtents()
-                        .forEach(extent -> bytesByNodeId.merge(nodeId, (long) extent.length(), Long::sum))));
+                .forEach(byId -> byId.forEach((nodeId, state) -> {
+                    if (state.countBytes() > 0) {
+                        bytesByNodeId.merge(nodeId, state.countBytes(), Long::sum);
+                    }
+                }));
     }
 
     /** Releases a node, and ignores its later entries. */
@@ -210,6 +240,8 @@ public final class StateFileReader {
         NodeState state = kept.exhaustion == null ? kept : new NodeState();
         if (kind == StateFileWriter.DIRECTORY) {
             readDirectory(new ByteReader(content.readBytes()), previous, state);
+        } else if (kind == StateFileWriter.LOGS) {
+            state.logDirectory = ByteSlice.of(content.readBytes().copyBytes());
         } else if (kind == StateFileWriter.SNAPSHOT) {
             state.chain.add(content);
         } else if (!previous.chain.isEmpty()) {

@@ -6,6 +6,8 @@ import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.state.LogFreezer;
+import io.bullpen.state.StateLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,27 +25,31 @@ import java.util.function.Predicate;
  *              removed key count: varint | their hashes: int32 |
  * </pre>
  *
- * <p>A node has a snapshot or delta of its resident keys, and then directories of all its pages. Version 1 had no pages.
+ * <p>A node has a snapshot or delta of its resident keys, then the {@link LogFreezer directory of its logs} if it has any, and then
+ * directories of all its pages of evicted keys. Version 1 had no pages, and version 2 no logs.
  */
 public final class StateFileWriter {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
     static final int DELTA = 0;
     static final int SNAPSHOT = 1;
     static final int DIRECTORY = 2;
+    static final int LOGS = 3;
 
     private static final int MAX_DIRECTORY_PAGES = 4096;
 
     private final PageStore store;
+    private final LogFreezer freezer;
     private final PageList entries = new PageList();
     private int entryCount;
 
-    private StateFileWriter(PageStore store) {
+    private StateFileWriter(PageStore store, LogFreezer freezer) {
+        this.freezer = freezer;
         this.store = store;
     }
 
     /** Returns the section of a stage in the next checkpoint. */
     public static PageList writeCheckpoint(List<StatefulNode> nodes, int chainLength, PageStore store) {
-        StateFileWriter writer = new StateFileWriter(store);
+        StateFileWriter writer = new StateFileWriter(store, LogFreezer.forCheckpoint(store.getStateStore()));
         // A node's phase is its rank by size, which keeps the largest snapshots apart. Only its first snapshot uses it.
         List<StatefulNode> ranked =
                 nodes.stream().allMatch(node -> node.getSchedule().hasSnapshot()) ? nodes : sortBySize(nodes);
@@ -61,7 +67,7 @@ public final class StateFileWriter {
 
     /** Returns the state of a suspended query. It resumes under other node IDs, so its nodes are named by their indexes. */
     public static PageList writeQueryState(List<StatefulNode> nodes, PageStore store) {
-        StateFileWriter writer = new StateFileWriter(store);
+        StateFileWriter writer = new StateFileWriter(store, LogFreezer.forCopy(store.getStateStore()));
         for (int index = 0; index < nodes.size(); index++) {
             writer.writeNode(Integer.toString(index), nodes.get(index), /* complete= */ true, _ -> false);
             nodes.get(index).getSchedule().invalidateDeltas();
@@ -90,6 +96,10 @@ public final class StateFileWriter {
             state = Objects.requireNonNull(node.tryWriteState(StatefulOperator::writeSnapshot));
         }
         addEntry(name, delta ? DELTA : SNAPSHOT, state);
+        List<StateLog> logs = node.getInstance().listLogs();
+        if (!logs.isEmpty()) {
+            addEntry(name, LOGS, freezer.freezeLogs(logs));
+        }
         ColdKeys coldKeys = node.getColdKeys();
         for (PrimitiveIterator.OfInt numbers = coldKeys.streamPageNumbers().iterator(); numbers.hasNext(); ) {
             ByteWriter directory = new ByteWriter();
@@ -126,6 +136,7 @@ public final class StateFileWriter {
         writeSectionHeader(header, entryCount);
         PageList section = PageList.of(header.toSlice());
         section.addPages(entries);
+        section.addPageFiles(freezer.listFiles());
         return section;
     }
 

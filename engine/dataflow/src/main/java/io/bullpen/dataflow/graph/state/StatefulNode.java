@@ -16,6 +16,7 @@ import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.runtime.window.WindowMergeOperator;
+import io.bullpen.state.StateLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -126,7 +127,11 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** Returns the size of the state, in memory and on disk. */
     @Override
     public long getRetainedBytes() {
-        return getInstance().getRetainedBytes() + coldKeys.getPageBytes();
+        return getInstance().getRetainedBytes()
+                + coldKeys.getPageBytes()
+                + getInstance().listLogs().stream()
+                        .mapToLong(StateLog::getLiveBytes)
+                        .sum();
     }
 
     /** Returns the memory that no eviction can free: the index, the sliced keys, and the peak of the largest key. */
@@ -239,9 +244,14 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
                 StatefulOperator.KeyList keys = source.getInstance().listKeys();
                 source.coldKeys.addKeys(keys, IntStream.range(0, keys.size()).toArray(), 0, 0);
             }
+            List<StateLog> logs = snapshot == null
+                    ? List.of()
+                    : source.getInstance().listLogs().stream()
+                            .map(StateLog::retain)
+                            .toList();
             source.replaceInstance(source.createKeyTable());
             if (snapshot != null) {
-                restorePage(snapshot, ColdKeys.ALL_KEYS);
+                restoreChain(List.of(snapshot), logs, ColdKeys.ALL_KEYS);
             }
             source.coldKeys.drainPages(this::restorePage);
         } else if (slicedKeys != null) {
@@ -275,16 +285,17 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
                 Router.createKeyFilter(plan.placement(), plan.keys(), taskIndex, taskCount);
         isNew = false;
         memory.makeRoomFor(RESTORE_EXPANSION * state.getLargestPartBytes());
-        restoreChain(state.listChain(), ownKeys);
+        restoreChain(state.listChain(), state.getLogs(), ownKeys);
         state.drainPages((page, removedHashes) -> restorePage(page, ColdPage.excludeHashes(ownKeys, removedHashes)));
     }
 
     private void restorePage(ByteSlice snapshot, StatefulOperator.KeyFilter filter) {
-        restoreChain(List.of(snapshot), filter);
+        restoreChain(List.of(snapshot), List.of(), filter);
     }
 
-    private void restoreChain(List<ByteSlice> snapshotAndDeltas, StatefulOperator.KeyFilter filter) {
-        getInstance().restoreState(snapshotAndDeltas, filter);
+    private void restoreChain(
+            List<ByteSlice> snapshotAndDeltas, List<StateLog> logs, StatefulOperator.KeyFilter filter) {
+        getInstance().restoreState(snapshotAndDeltas, logs, filter);
         schedule.invalidateDeltas();
         charge.reserveMemory();
     }

@@ -3,10 +3,14 @@ package io.bullpen.dataflow.graph.state;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.memory.Page;
+import io.bullpen.state.LogRestorer;
 import io.bullpen.state.MemoryExhaustedException;
+import io.bullpen.state.PageFile;
+import io.bullpen.state.StateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 
 /** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
@@ -21,8 +25,8 @@ public final class StoredState {
         return this;
     }
 
-    /** Returns the page of {@code allocator}. While that finds no room, the largest node of {@code taskStates} is discarded. */
-    public static Page allocatePage(Supplier<Page> allocator, List<StoredState> taskStates) {
+    /** Returns the result of {@code allocator}. While that finds no room, the largest node of {@code taskStates} is discarded. */
+    public static <T> T allocatePages(Supplier<T> allocator, List<StoredState> taskStates) {
         try {
             return allocator.get();
         } catch (MemoryExhaustedException exhaustion) {
@@ -33,7 +37,7 @@ public final class StoredState {
                     .orElseThrow(() -> exhaustion)
                     .getKey();
             taskStates.forEach(state -> state.reader.discardNode(largestId, exhaustion));
-            return allocatePage(allocator, taskStates);
+            return allocatePages(allocator, taskStates);
         }
     }
 
@@ -43,6 +47,13 @@ public final class StoredState {
         reader = new StateFileReader(states);
         fileCount++;
         return this;
+    }
+
+    /** Opens the logs of the last file, and returns the files that have their pages, by the numbers in the manifest. */
+    public SortedMap<Integer, PageFile> openLogs(StateStore store) {
+        LogRestorer restorer = new LogRestorer(store);
+        states.values().forEach(state -> state.openLogs(restorer));
+        return restorer.getFiles();
     }
 
     /** Returns the state of each node in the last file, by node ID. The caller drains or releases each. */

@@ -1,0 +1,2 @@
+/** The implementations of {@link io.bullpen.environment.BlobStore}, which {@code --state-url} selects. */
+package io.bullpen.storage;

@@ -1,0 +1,114 @@
+package io.bullpen.dataflow.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Checkpoint.StateFile;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.data.Position;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogService;
+import io.bullpen.simulation.SimulatedBlobStore;
+import io.bullpen.simulation.SimulatedLog;
+import io.bullpen.simulation.SimulatedProcess;
+import io.bullpen.simulation.Simulator;
+import io.bullpen.state.LogFreezer;
+import io.bullpen.state.StateLog;
+import io.bullpen.state.StateStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PageUploaderTest {
+    private static final int OWNER_ID = 1;
+    private static final int CHECKPOINT_COUNT = 40;
+    private static final int APPENDED_BYTES = 2 << 20;
+
+    private final Simulator simulator = new Simulator(1);
+    private final StateStore store = StateStore.createUnlimited();
+    private final StateLog longLog = store.createLog();
+    private final StateLog shortLog = store.createLog();
+
+    /** The bytes of the pages of each checkpoint. */
+    private final List<Long> uploadedBytes = new ArrayList<>();
+
+    /** The bytes that cannot be deleted after the last checkpoint. */
+    private long retainedBytes;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadsEachPageOfASlidingLogOnce(boolean usesBlobs) {
+        writeCheckpoints(usesBlobs, () -> slideLog(longLog, 10));
+
+        assertThat(uploadedBytes).containsOnly((long) APPENDED_BYTES);
+        assertThat(retainedBytes).isEqualTo(10L * APPENDED_BYTES);
+    }
+
+    /** Each file has one page that outlives the others. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsTheGarbageThatOldPagesKeep(boolean usesBlobs) {
+        writeCheckpoints(usesBlobs, () -> {
+            longLog.appendBytes(new byte[1 << 16], 0, 1 << 16);
+            slideLog(shortLog, 1);
+        });
+
+        long liveBytes = longLog.getLiveBytes() + shortLog.getLiveBytes();
+        assertThat(retainedBytes).isLessThan(2 * liveBytes + (8 << 20) + 2L * APPENDED_BYTES);
+        assertThat(uploadedBytes.stream().mapToLong(Long::longValue).sum())
+                .isLessThan(CHECKPOINT_COUNT * APPENDED_BYTES * 3L / 2);
+    }
+
+    private static void slideLog(StateLog log, int checkpointCount) {
+        log.appendBytes(new byte[APPENDED_BYTES], 0, APPENDED_BYTES);
+        log.truncateBefore(log.getEndAddress() - (long) checkpointCount * APPENDED_BYTES);
+    }
+
+    private void writeCheckpoints(boolean usesBlobs, Runnable change) {
+        SimulatedLog log = new SimulatedLog(simulator);
+        log.ensureTopic(Namespace.DEFAULT.getCheckpointTopic(OWNER_ID), 1);
+        log.ensureTopic(Namespace.DEFAULT.getCatalogPartition().topic(), 1);
+        SimulatedProcess process = new SimulatedProcess(simulator);
+        Scope scope = process.createScope();
+        LogService client = log.connect(process);
+        var storage = new CheckpointStorage(
+                client, Namespace.DEFAULT, usesBlobs ? new SimulatedBlobStore(simulator).connect(process) : null);
+        var writer =
+                new CheckpointWriter(storage, scope, simulator.awaitResult(client.openWriter("test")), scope, 32 << 20);
+        PageUploader uploader = new PageUploader(scope, writer, 1);
+        List<StateFile> allFiles = new ArrayList<>();
+        for (int number = 0; number < CHECKPOINT_COUNT; number++) {
+            change.run();
+            LogFreezer freezer = LogFreezer.forCheckpoint(store);
+            freezer.freezeLogs(List.of(longLog, shortLog));
+            PageUploader.Upload upload = simulator.awaitResult(uploader.uploadFiles(
+                    new CheckpointWriter.Target(OWNER_ID, 0, "file" + number), freezer.listFiles()));
+            uploadedBytes.add(upload.uploadedBytes());
+
+            List<StateFile> referenced = listPageFiles(storage, scope, upload.manifest());
+            referenced.stream().filter(file -> !allFiles.contains(file)).forEach(allFiles::add);
+            long firstOffset = referenced.stream()
+                    .mapToLong(file -> file.offsets().start())
+                    .min()
+                    .orElseThrow();
+            retainedBytes = allFiles.stream()
+                    .filter(file -> usesBlobs
+                            ? referenced.contains(file)
+                            : file.offsets().start() >= firstOffset)
+                    .mapToLong(StateFile::byteCount)
+                    .sum();
+        }
+    }
+
+    private List<StateFile> listPageFiles(CheckpointStorage storage, Scope scope, StateFile manifest) {
+        var checkpoint = new Checkpoint(
+                Position.BEGINNING, List.of(), List.of(List.of(manifest.withManifest(manifest))), List.of());
+        return simulator
+                .awaitResult(CheckpointReader.runWithReader(
+                        storage, scope, OWNER_ID, 1 << 20, reader -> reader.listReferencedFiles(checkpoint)))
+                .stream()
+                .filter(file -> file.name().contains("pages"))
+                .toList();
+    }
+}

@@ -1,0 +1,183 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.PositionLog;
+import io.bullpen.simulation.SimulatedBlobStore;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the files of checkpoints are, and for how long. */
+class CheckpointStorageTest extends ClusterFixture {
+    private static final int DATAFLOW_ID = 2;
+    private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
+    private static final int OUTAGE_MILLIS = 20_000;
+
+    private final SimulatedBlobStore blobs = new SimulatedBlobStore(simulator);
+
+    enum Outage {
+        FULL,
+        UNREACHABLE
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheFilesOfAStandbyUntilItHasReadThem(boolean usesBlobs) {
+        startWithCheckpoints(usesBlobs);
+        execute("ALTER TABLE events SET ('parallelism' = '2')");
+        runFeed(3000);
+        cluster.startWorker("spare", 2);
+        cluster.getProcess("spare").delayRequests("bullpen.state", OUTAGE_MILLIS);
+        runFeed(OUTAGE_MILLIS - 1000);
+        int standbyNumber = getGeneration().number() + 1;
+        int pinnedFileCount = countFiles();
+
+        runFeed(10_000);
+        assertThat(getGeneration().standbys()).extracting(Generation::number).containsExactly(standbyNumber);
+        assertThat(countFiles()).isLessThan(pinnedFileCount);
+        cluster.getProcess("worker").kill();
+        runFeed(3000);
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber);
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void restoresFromTheBlobStoreAndKeepsItBounded() {
+        startWithCheckpoints(true);
+        restartWorker();
+        runFeed(15_000);
+        int fileCount = countFiles();
+        runFeed(60_000);
+
+        assertThat(countRecords(CHECKPOINT_TOPIC)).isZero();
+        assertThat(countFiles()).isBetween(1, fileCount + 2);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+
+        execute("DROP QUERY totals");
+        runFeed(40_000);
+        assertThat(blobs.getBlobs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void delaysOnlyCheckpointsDuringAnOutage(Outage outage) {
+        startWithCheckpoints(true);
+        int generationNumber = getGeneration().number();
+        switch (outage) {
+            case FULL -> blobs.fillUp(OUTAGE_MILLIS);
+            case UNREACHABLE -> blobs.disconnect(OUTAGE_MILLIS);
+        }
+        runFeedWithCurrentOutput("totals", 1000);
+        Checkpoint last = readCheckpoint();
+        runFeedWithCurrentOutput("totals", OUTAGE_MILLIS - 2000);
+        assertThat(readCheckpoint()).isEqualTo(last);
+
+        runFeedWithCurrentOutput("totals", 8000);
+        assertThat(readCheckpoint().position()).isGreaterThan(last.position());
+        assertThat(getGeneration().number()).isEqualTo(generationNumber);
+        restartWorker();
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void resumesARestoreWhenTheStoreReturns() {
+        startWithCheckpoints(true);
+        blobs.disconnect(OUTAGE_MILLIS);
+        restartWorker();
+        runFeed(OUTAGE_MILLIS);
+
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void namesAFileWithAChangedByte() {
+        assertDamageIsNamed(key -> blobs.getBlobs().get(key)[9]++, "its checksum does not match");
+    }
+
+    @Test
+    void namesAFileWithTheContentsOfAnother() {
+        assertDamageIsNamed(
+                key -> blobs.getBlobs().put(key, blobs.getBlobs().lastEntry().getValue()), "under another name");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void explainsAndSurvivesAWorkerWithTheWrongStore(boolean hasStore) {
+        startWithCheckpoints(true);
+        cluster.setBlobStore(hasStore ? new SimulatedBlobStore(simulator) : null);
+        restartWorker();
+        runFeed(15_000);
+        assertThat(getProgress("totals").explainState()).contains("state file", "--state-url");
+
+        cluster.setBlobStore(blobs);
+        restartWorker();
+        runFeed(60_000);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void movesTheCheckpointsOfARunningClusterFromKafkaToABlobStore() {
+        startWithCheckpoints(false);
+        cluster.setBlobStore(blobs);
+        cluster.getProcess("coordinator").kill();
+        cluster.restartNode("coordinator");
+        restartWorker();
+        runFeed(20_000);
+
+        assertThat(countRecords(CHECKPOINT_TOPIC)).isZero();
+        assertThat(blobs.getBlobs()).isNotEmpty();
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    private void assertDamageIsNamed(Consumer<String> damage, String expectedText) {
+        startWithCheckpoints(true);
+        cluster.getProcess("worker").kill();
+        simulator.runFor(500);
+        List<String> keys = readCheckpoint().taskStates().getFirst().getLast().listBlobKeys();
+        damage.accept(Collections.min(keys));
+        cluster.restartNode("worker");
+        runFeed(10_000);
+
+        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertThat(getProgress("totals").explainState()).contains(Collections.min(keys), expectedText);
+    }
+
+    private void startWithCheckpoints(boolean usesBlobs) {
+        cluster.setBlobStore(usesBlobs ? blobs : null);
+        startCluster("off");
+        runFeed(8000);
+    }
+
+    private void restartWorker() {
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("worker", 2);
+        runFeed(10_000);
+    }
+
+    private int countFiles() {
+        return blobs.getBlobs().size() + countRecords(CHECKPOINT_TOPIC);
+    }
+
+    private Checkpoint readCheckpoint() {
+        return simulator
+                .awaitResult(PositionLog.readLastCheckpoint(client, Namespace.DEFAULT, DATAFLOW_ID))
+                .orElseThrow();
+    }
+
+    private Generation getGeneration() {
+        return getCatalog().dataflows().get(DATAFLOW_ID).generation();
+    }
+}
