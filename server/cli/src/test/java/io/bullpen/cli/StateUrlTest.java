@@ -33,13 +33,13 @@ class StateUrlTest {
             cluster.runCommand(
                     "sql -f ../../workloads/schema.sql -c",
                     "CREATE QUERY totals WITH ('start' = 'earliest') AS SELECT symbol,"
-                            + " SUM(quantity) OVER (PARTITION BY symbol ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING) AS total FROM trades");
+                            + " SUM(quantity) OVER (PARTITION BY symbol ORDER BY trade_time RANGE INTERVAL '1' HOUR PRECEDING) AS total FROM trades");
             awaitStateFile();
             cluster.runCommand("cluster stop");
             cluster.runCommand("cluster start");
             cluster.runCommand("sql -c", "ALTER TABLE trades ADVANCE WATERMARK TO TIMESTAMP '2200-01-01' FORCE");
 
-            assertThat(cluster.runCommand("verify")).contains("1 query", "equals the reference");
+            assertThat(cluster.runCommand("verify")).contains("(0 without rows)", "equals the reference");
         } finally {
             cluster.killNodes();
         }
