@@ -5,6 +5,7 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.TaskLocation;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.generator.options.Destination;
@@ -66,8 +67,12 @@ final class GraphTasks {
         long byteCount = 0;
         for (TaskGraph graph : graphs) {
             for (int stage = 0; stage < graph.getStageCount(); stage++) {
-                byteCount += graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH)
-                        .getLength();
+                PageList state = graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH);
+                byteCount += state.getLength()
+                        + state.listPageFiles().stream()
+                                .mapToLong(file -> file.takeBytes().length())
+                                .sum();
+                state.release();
             }
         }
         totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);
