@@ -81,8 +81,54 @@ public final class MathFunctions {
     }
 
     public static StrictKernel createRounding(int digitCount, RoundingMode mode) {
-        return (arguments, row, result) -> VectorRows.setExact(
-                result, row, VectorRows.getExact(arguments[0], row).setScale(digitCount, mode));
+        return (arguments, row, result) -> {
+            boolean rounded = arguments[0].getType().kind() == TypeKind.DOUBLE
+                    ? mode == RoundingMode.HALF_UP
+                            && tryRoundDouble(VectorRows.getDouble(arguments[0], row), digitCount, result, row)
+                    : tryRoundWord(arguments[0], digitCount, mode, result, row);
+            if (!rounded) {
+                VectorRows.setExact(
+                        result, row, VectorRows.getExact(arguments[0], row).setScale(digitCount, mode));
+            }
+        };
+    }
+
+    /** Returns false if the scaled value is too large to have a fraction, or if its power of ten is not a word. */
+    private static boolean tryRoundDouble(double value, int digitCount, Vector result, int row) {
+        if (digitCount < 0 || digitCount > Decimals.MAX_WORD_DIGITS) {
+            return false;
+        }
+        double power = Decimals.toDoublePowerOfTen(digitCount);
+        double scaled = Math.abs(value) * power;
+        if (scaled >= 0x1p51) {
+            return false;
+        }
+        // The rounding of the product can reach a tie, but cannot pass it.
+        double nearest = Math.rint(scaled);
+        if (Math.abs(scaled - nearest) == 0.5) {
+            nearest = scaled + (Math.fma(Math.abs(value), power, -scaled) < 0 ? -0.5 : 0.5);
+        }
+        VectorRows.setDouble(result, row, Math.copySign(nearest / power, value));
+        return true;
+    }
+
+    /** Returns false if the value or the unit to which it is rounded exceeds a word. */
+    private static boolean tryRoundWord(Vector number, int digitCount, RoundingMode mode, Vector result, int row) {
+        long word = number.getWords()[row];
+        int droppedDigits = Math.max(0, number.getType().scale() - digitCount);
+        if (number.getHighWord(row) != word >> 63 || droppedDigits > Decimals.MAX_WORD_DIGITS) {
+            return false;
+        }
+        long unit = Decimals.getPowerOfTen(droppedDigits);
+        long quotient = switch (mode) {
+            case FLOOR -> Math.floorDiv(word, unit);
+            case CEILING -> Math.ceilDiv(word, unit);
+            case DOWN -> word / unit;
+            case HALF_UP -> Decimals.divideHalfUp(word, unit);
+            default -> throw new IllegalArgumentException("mode is " + mode + ", which no SQL function uses");
+        };
+        Decimals.rescale(quotient >> 63, quotient, number.getType().scale() - droppedDigits, result, row);
+        return true;
     }
 
     /** Rounds an integer or a DECIMAL half up to the type of {@code result}. */

@@ -109,7 +109,15 @@ final class CastKernels {
 
     /** Rounds the shortest decimal text of the number, which is the value that a user sees. */
     private static void castDoubleToDecimal(Vector[] arguments, int row, Vector result) {
-        Decimals.store(BigDecimal.valueOf(VectorRows.getDouble(arguments[0], row)), result, row);
+        double value = VectorRows.getDouble(arguments[0], row);
+        double scaled = value * Decimals.toDoublePowerOfTen(result.getType().scale());
+        double nearest = Math.rint(scaled);
+        // The text and the product differ by a few units in the last place, which matters only near a tie.
+        if (Math.abs(scaled - nearest) + Math.abs(scaled) * 0x1p-49 < 0.5) {
+            Decimals.storeChecked((long) nearest >> 63, (long) nearest, result, row);
+        } else {
+            Decimals.store(BigDecimal.valueOf(value), result, row);
+        }
     }
 
     private static StrictKernel createFormatter(SqlType source) {

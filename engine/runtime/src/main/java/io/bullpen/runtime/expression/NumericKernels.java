@@ -8,7 +8,6 @@ import io.bullpen.data.VectorRows;
 import io.bullpen.functions.Kernel;
 import io.bullpen.functions.StrictKernel;
 import io.bullpen.plan.expression.Call;
-import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 
 /** Arithmetic. Integers and timestamps are computed as decimals of scale 0, and so have the same overflow check. */
@@ -27,11 +26,12 @@ final class NumericKernels {
             case ADD -> exact ? createExact(Decimals::add) : createDouble(WordFunctions::addDoubles);
             case SUBTRACT -> exact ? createExact(Decimals::subtract) : createDouble(WordFunctions::subtractDoubles);
             case MULTIPLY -> exact ? createMultiplication(call) : createDouble(WordFunctions::multiplyDoubles);
-            case MOD -> exact ? createExact(Decimals::remainder) : createDoubleDivision((left, right) -> left % right);
+            case MOD ->
+                exact ? createExact(Decimals::remainder) : (StrictKernel) NumericKernels::computeDoubleRemainder;
             case DIVIDE ->
                 switch (kind) {
-                    case DOUBLE -> createDoubleDivision((left, right) -> left / right);
-                    case DECIMAL -> createExact(Decimals::divide);
+                    case DOUBLE -> NumericKernels::divideDoubles;
+                    case DECIMAL -> createDecimalDivision(call);
                     default -> (StrictKernel) NumericKernels::divideIntegers;
                 };
             default -> throw new IllegalArgumentException(call.function() + " is not an arithmetic operator");
@@ -87,16 +87,76 @@ final class NumericKernels {
         };
     }
 
-    private static StrictKernel createDoubleDivision(DoubleBinaryOperator operation) {
-        return (arguments, row, result) -> {
-            double divisor = VectorRows.getDouble(arguments[1], row);
-            if (divisor == 0) {
-                VectorRows.setError(result, row, EvaluationError.DIVISION_BY_ZERO);
+    /** Operands whose bounds keep them within a word at the scale of the quotient have a loop of their own. */
+    private static Kernel createDecimalDivision(Call call) {
+        Kernel general = createExact(Decimals::divide);
+        int digits = call.type().scale()
+                + call.arguments().getLast().type().scale()
+                - call.arguments().getFirst().type().scale();
+        if (Math.abs(digits) > Decimals.MAX_WORD_DIGITS) {
+            return general;
+        }
+        long dividendFactor = Decimals.getPowerOfTen(Math.max(digits, 0));
+        long divisorFactor = Decimals.getPowerOfTen(Math.max(-digits, 0));
+        double limit = Math.min(MagnitudeBounds.getLimit(call.type()), MagnitudeBounds.WORD_LIMIT);
+        return (arguments, rowCount, result) -> {
+            double bound = MagnitudeBounds.requireBelow(
+                            MagnitudeBounds.computeBound(arguments[0], rowCount) * (double) dividendFactor, limit)
+                    + MagnitudeBounds.requireBelow(
+                            MagnitudeBounds.computeBound(arguments[1], rowCount) * (double) divisorFactor,
+                            MagnitudeBounds.WORD_LIMIT);
+            if (Double.isNaN(bound)) {
+                general.computeBatch(arguments, rowCount, result);
             } else {
-                VectorRows.setDouble(
-                        result, row, operation.applyAsDouble(VectorRows.getDouble(arguments[0], row), divisor));
+                divideWords(arguments, dividendFactor, divisorFactor, rowCount, result);
             }
         };
+    }
+
+    private static void divideWords(
+            Vector[] arguments, long dividendFactor, long divisorFactor, int rowCount, Vector result) {
+        VectorRows.mergeMarks(arguments, rowCount, result);
+        long[] dividends = arguments[0].getWords();
+        long[] divisors = arguments[1].getWords();
+        long[] quotients = result.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            long divisor = Math.abs(divisors[row] * divisorFactor);
+            if (divisor != 0) {
+                // Both magnitudes are below 2^63, so their sum does not wrap as an unsigned number.
+                long magnitude =
+                        Long.divideUnsigned(Math.abs(dividends[row] * dividendFactor) + (divisor >>> 1), divisor);
+                long sign = (dividends[row] ^ divisors[row]) >> 63;
+                quotients[row] = (magnitude ^ sign) - sign;
+            } else if (result.getMark(row) == Vector.PRESENT) {
+                VectorRows.setError(result, row, EvaluationError.DIVISION_BY_ZERO);
+            }
+        }
+    }
+
+    private static void divideDoubles(Vector[] arguments, int rowCount, Vector result) {
+        VectorRows.mergeMarks(arguments, rowCount, result);
+        long[] dividends = arguments[0].getWords();
+        long[] divisors = arguments[1].getWords();
+        long[] quotients = result.getWords();
+        for (int row = 0; row < rowCount; row++) {
+            double quotient = Double.longBitsToDouble(dividends[row]) / Double.longBitsToDouble(divisors[row]);
+            quotients[row] = VectorRows.toWord(quotient);
+            if (!Double.isFinite(quotient) && result.getMark(row) == Vector.PRESENT) {
+                VectorRows.setError(
+                        result,
+                        row,
+                        divisors[row] << 1 == 0 ? EvaluationError.DIVISION_BY_ZERO : EvaluationError.OVERFLOW);
+            }
+        }
+    }
+
+    private static void computeDoubleRemainder(Vector[] arguments, int row, Vector result) {
+        double divisor = VectorRows.getDouble(arguments[1], row);
+        if (divisor == 0) {
+            VectorRows.setError(result, row, EvaluationError.DIVISION_BY_ZERO);
+        } else {
+            VectorRows.setDouble(result, row, VectorRows.getDouble(arguments[0], row) % divisor);
+        }
     }
 
     private static void divideIntegers(Vector[] arguments, int row, Vector result) {

@@ -119,10 +119,23 @@ final class RowTable {
         }
     }
 
-    /** Sets one column of the last {@code count} rows. */
+    /** Sets one column of the last {@code count} rows, which has no values for them yet. */
     void copyToLastRows(Vector source, int[] sourceRows, int count, int columnIndex) {
+        Vector target = vectors[columnIndex];
+        int firstRow = size() - count;
+        if (source.getType().kind() != TypeKind.VARCHAR) {
+            target.append(firstRow, source, sourceRows, count);
+            return;
+        }
+        long[] codes = source.getWords();
         for (int i = 0; i < count; i++) {
-            copyValue(source, sourceRows[i], columnIndex, size() - count + i);
+            if (i > 0
+                    && codes[sourceRows[i]] == codes[sourceRows[i - 1]]
+                    && (source.getMark(sourceRows[i]) | source.getMark(sourceRows[i - 1])) == Vector.PRESENT) {
+                target.getWords()[firstRow + i] = target.getWords()[firstRow + i - 1];
+            } else {
+                VectorRows.copyRow(source, sourceRows[i], target, firstRow + i);
+            }
         }
     }
 

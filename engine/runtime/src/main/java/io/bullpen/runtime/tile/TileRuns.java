@@ -32,6 +32,7 @@ public final class TileRuns {
     private static final class Bounds {
         final long[] firstRows = new long[RowMask.countWords(Vector.BATCH_CAPACITY)];
         final int[] starts = new int[Vector.BATCH_CAPACITY + 1];
+        final RowMask presentRows = new RowMask();
         int count;
     }
 
@@ -102,7 +103,12 @@ public final class TileRuns {
     public int[] readRowKeyIds(KeyTable table) {
         IdSources sources = idSources.get();
         if (!table.equals(sources.rowTable)) {
-            expandToRows(readRunKeyIds(table), rowIdBuffer.get());
+            // Gathering the keys of very short runs costs more than looking up their further rows.
+            if (!table.equals(sources.runTable) && 2 * readRunCount() > scope.getRowCount()) {
+                table.internKeys(keyColumns.readVectors(), scope.getRowCount(), rowIdBuffer.get());
+            } else {
+                expandToRows(readRunKeyIds(table), rowIdBuffer.get());
+            }
             sources.rowTable = table;
         }
         return rowIdBuffer.get();
@@ -139,7 +145,7 @@ public final class TileRuns {
         Arrays.fill(target.firstRows, 0, wordCount, 0);
         target.firstRows[0] = 1;
         for (Vector column : keyColumns.readVectors()) {
-            flagChanges(column, rowCount, target.firstRows);
+            flagChanges(column, rowCount, target.presentRows, target.firstRows);
         }
         target.firstRows[wordCount - 1] &= -1L >>> -rowCount;
         int count = 0;
@@ -154,13 +160,19 @@ public final class TileRuns {
     }
 
     /** Sets the bit of each row whose value differs from that of its predecessor. Rows with the same mark are equal. */
-    private static void flagChanges(Vector column, int rowCount, long[] flags) {
+    private static void flagChanges(Vector column, int rowCount, RowMask presentRows, long[] flags) {
         long[] words = MaskKernels.padWords(column.getWords(), rowCount);
-        for (int start = 0; start < rowCount; start += Long.SIZE) {
-            int end = Math.min(start + Long.SIZE, rowCount);
-            flags[start / Long.SIZE] |= start > 0 && !column.isWide() && column.arePresent(start - 1, end)
-                    ? MaskKernels.selectChanges(words, start)
-                    : selectValueChanges(column, Math.max(start, 1), end);
+        boolean scalar = column.isWide() || column.hasErrors(rowCount);
+        presentRows.selectPresent(column, rowCount);
+        long[] present = presentRows.getWords();
+        for (int index = 0; index < presentRows.getWordCount(); index++) {
+            int start = index * Long.SIZE;
+            if (scalar || index == 0) {
+                flags[index] |= selectValueChanges(column, Math.max(start, 1), Math.min(start + Long.SIZE, rowCount));
+            } else {
+                long presenceChanges = present[index] ^ ((present[index] << 1) | (present[index - 1] >>> 63));
+                flags[index] |= (MaskKernels.selectChanges(words, start) & present[index]) | presenceChanges;
+            }
         }
     }
 

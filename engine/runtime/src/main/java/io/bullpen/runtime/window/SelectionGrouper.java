@@ -105,10 +105,11 @@ final class SelectionGrouper {
     /** Adds the rows of {@code mask} that are in long runs, and removes them from it. */
     private void addLongRuns(Pane pane, RowMask mask, AggregateTable.RunInput target) {
         LongRuns longRuns = keys.readLongRuns();
+        if (longRuns.isEmpty()) {
+            return;
+        }
         int[] runKeyIds = keys.getRuns().readRunKeyIds(table.getKeys());
-        if (longRuns.isEmpty()
-                || (table.getAggregates().dependsOnOrder()
-                        && longRuns.sharesKeysWithShortRuns(keys.getRuns(), runKeyIds))) {
+        if (table.getAggregates().dependsOnOrder() && longRuns.sharesKeysWithShortRuns(keys.getRuns(), runKeyIds)) {
             return;
         }
         MaskedRuns runs = runBuffer.get();
