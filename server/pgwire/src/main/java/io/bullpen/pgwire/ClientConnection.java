@@ -8,6 +8,7 @@ import io.bullpen.session.SqlSession;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -157,11 +158,10 @@ final class ClientConnection implements Runnable {
     }
 
     private void serveStatements(SqlSession session, QueryProtocol protocol) throws InterruptedException {
-        Future<?> authorizationCheck = channel.getSocket()
-                .eventLoop()
-                .scheduleWithFixedDelay(
-                        () -> endIfUnauthorized(session), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        long cancelKey = cancelRegistry.register(channel.getCancellation());
+        // Without credentials no session loses its authorization.
+Future<?> authorizationCheck = authenticator == null ? CompletableFuture.allOf() : channel.getSocket().eventLoop()
+.scheduleWithFixedDelay(() -> endIfUnauthorized(session), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+long cancelKey = cancelRegistry.register(channel.getCancellation());
         try {
             channel.write(BackendMessage.ofBackendKeyData(cancelKey));
             protocol.serveMessages();

@@ -21,7 +21,7 @@ public final class FeedCursor implements AutoCloseable {
     private int nextPartition;
     private boolean closed;
 
-    /** Receives the rows of a cursor. */
+    /** Receives the rows of a cursor, among which may be some that its filter does not accept. */
     @FunctionalInterface
     public interface RowVisitor {
         /** Takes {@code row}, which the cursor's offsets already include, and returns false to receive no more in this call. */
@@ -108,7 +108,7 @@ public final class FeedCursor implements AutoCloseable {
         ResultChunk chunk = cached.getRows();
         int partition = chunk.getPartition();
         int firstRow = chunk.findRow(offsets[partition]);
-        int[] selected = filter == null ? null : filter.selectRows(cached);
+        int[] selected = filter == null ? null : filter.findCandidates(cached);
         int count = selected == null ? chunk.getRowCount() : selected.length;
         for (int index = selected == null ? firstRow : 0; index < count; index++) {
             int row = selected == null ? index : selected[index];

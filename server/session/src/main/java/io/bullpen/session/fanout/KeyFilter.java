@@ -1,7 +1,6 @@
 package io.bullpen.session.fanout;
 
-import io.bullpen.data.Vector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.bullpen.data.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -11,65 +10,63 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the rows in which one column has one of {@code values}. The feed dispatches by it, without evaluating an expression. */
 public final class KeyFilter {
-    /** A value, its UTF-8 bytes, and its entries in this filter and in the feed. */
+    /** A value, and its entries in this filter and in the feed. */
     private static final int VALUE_BYTES = 256;
 
     private final int columnIndex;
-    private final List<Object> values;
-    private final Set<Object> valueSet;
-
-    /** For each of {@code values}, its UTF-8 bytes if it is a string. */
-    private final byte[] @Nullable [] encodedValues;
+    private final Set<Object> values;
+    private final long[] tags;
 
     KeyFilter(int columnIndex, Set<Object> values) {
         this.columnIndex = columnIndex;
-        this.values = List.copyOf(values);
-        this.valueSet = values;
-        this.encodedValues = this.values.stream()
-                .map(value -> value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null)
-                .toArray(byte[][]::new);
+        this.values = values;
+        this.tags = values.stream().mapToLong(KeyFilter::computeTag).distinct().toArray();
     }
 
     int getColumnIndex() {
         return columnIndex;
     }
 
-    List<Object> getValues() {
-        return values;
+    /** Returns the distinct tags of the values. A tag is the hash of a string, or the word of any other value. */
+    long[] getTags() {
+        return tags;
     }
 
+    /** Returns true if {@code row}, which has the columns of the query, is selected. */
     boolean acceptsRow(List<@Nullable Object> row) {
-        return valueSet.contains(row.get(columnIndex));
+        return values.contains(row.get(columnIndex));
     }
 
     long estimateBytes() {
-        return Arrays.stream(encodedValues)
-                .mapToLong(bytes -> VALUE_BYTES + (bytes == null ? 0 : 3L * bytes.length))
-                .sum();
+        return values.stream().mapToLong(value -> VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0)).sum();
     }
 
-    /** Returns the selected rows of {@code chunk}, in ascending order. */
-    int[] selectRows(CachedChunk chunk) {
+    /** Returns the rows of {@code chunk} that have the tag of a value, in ascending order. */
+    int[] findCandidates(CachedChunk chunk) {
         if (chunk.getRows().getRowCount() == 0) {
             return IntArrays.EMPTY_ARRAY;
         }
-        Vector column = chunk.getRows().getColumn(columnIndex);
         RowChains chains = chunk.getChains(columnIndex);
-        IntArrayList rows = new IntArrayList();
-        for (int index = 0; index < encodedValues.length; index++) {
-            byte[] bytes = encodedValues[index];
-            long word = bytes == null
-                    ? toWord(values.get(index))
-                    : column.getDictionary().findCode(bytes, 0, bytes.length);
-            if (bytes == null || word >= 0) {
-                chains.collectRows(word, rows);
+        int[] rows = IntArrays.EMPTY_ARRAY;
+        int rowCount = 0;
+        for (long tag : tags) {
+            for (int row = chains.findFirstRow(tag); row != RowChains.NO_ROW; row = chains.getNextRow(row)) {
+                rows = IntArrays.grow(rows, rowCount + 1);
+                rows[rowCount++] = row;
             }
         }
-        rows.sort(null);
-        return rows.toIntArray();
+        Arrays.sort(rows, 0, rowCount);
+        return IntArrays.trim(rows, rowCount);
     }
 
-    private static long toWord(Object value) {
-        return value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
+    private static long computeTag(Object value) {
+        return switch (value) {
+            case String text -> {
+                byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+                yield Hashing.hashBytes(bytes, 0, bytes.length);
+            }
+            case Boolean flag -> flag ? 1 : 0;
+            default -> (Long) value;
+        };
     }
 }

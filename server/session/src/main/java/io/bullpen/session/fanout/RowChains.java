@@ -1,41 +1,46 @@
 package io.bullpen.session.fanout;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
-/** The rows of one column of a chunk, linked by equal words. NULLs are in no chain. */
+/** The rows of one column of a chunk, linked by their {@linkplain KeyFilter#getTags tags}. NULLs are in no chain. */
 final class RowChains {
-    private static final int NO_ROW = -1;
+    static final int NO_ROW = -1;
 
     private final Long2IntOpenHashMap firstRows;
     private final int[] nextRows;
 
     RowChains(Vector column, int rowCount) {
-        firstRows = new Long2IntOpenHashMap(rowCount);
+        // Most probes find nothing, which is fast only in a sparse table.
+        firstRows = new Long2IntOpenHashMap(rowCount, Hash.FAST_LOAD_FACTOR);
         firstRows.defaultReturnValue(NO_ROW);
         nextRows = new int[rowCount];
+        boolean isText = column.getType().kind() == TypeKind.VARCHAR;
         for (int row = rowCount - 1; row >= 0; row--) {
             if (column.getMark(row) == Vector.PRESENT) {
-                nextRows[row] = firstRows.put(column.getWords()[row], row);
+                long word = column.getWords()[row];
+                nextRows[row] = firstRows.put(isText ? column.getDictionary().getHash((int) word) : word, row);
             }
         }
     }
 
     /** Returns an upper bound, for a hash table that has just doubled. */
     static long estimateBytes(int rowCount) {
-        return 256 + 36L * rowCount;
+        return 256 + 52L * rowCount;
     }
 
-    void collectRows(long word, IntArrayList target) {
-        for (int row = firstRows.get(word); row != NO_ROW; row = nextRows[row]) {
-            target.add(row);
-        }
+    int findFirstRow(long tag) {
+        return firstRows.get(tag);
     }
 
-    /** Passes one row of each distinct value to {@code action}. */
-    void forEachFirstRow(IntConsumer action) {
-        firstRows.values().forEach(action);
+    int getNextRow(int row) {
+        return nextRows[row];
+    }
+
+    void forEachTag(LongConsumer action) {
+        firstRows.keySet().forEach(action);
     }
 }

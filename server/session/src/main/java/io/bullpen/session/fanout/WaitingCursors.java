@@ -1,8 +1,8 @@
 package io.bullpen.session.fanout;
 
 import io.bullpen.data.QueryException;
-import io.bullpen.data.Vector;
 import io.bullpen.environment.log.OffsetRange;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ final class WaitingCursors {
     // Guarded by lock, as are the fields of the waiters.
     private final Set<Waiter> unfilteredWaiters = new HashSet<>();
     private final Set<Waiter> filteredWaiters = new HashSet<>();
-    private final Map<Integer, Map<Object, Set<Waiter>>> waitersByColumnAndValue = new HashMap<>();
+    private final Map<Integer, Long2ObjectOpenHashMap<List<Waiter>>> waitersByColumnAndTag = new HashMap<>();
     private int waitingCount;
 
     /** The end of the last published chunk of each partition. Above it, the tail may lie within an open transaction. */
@@ -77,13 +77,11 @@ final class WaitingCursors {
             KeyFilter filter = waiter.filter;
             (filter == null ? unfilteredWaiters : filteredWaiters).add(waiter);
             if (filter != null) {
-                var waitersByValue =
-                        waitersByColumnAndValue.computeIfAbsent(filter.getColumnIndex(), _ -> new HashMap<>());
-                filter.getValues()
-                        .forEach(value -> waitersByValue
-                                .computeIfAbsent(value, _ -> new HashSet<>(4))
-                                .add(waiter));
-            }
+                var waitersByTag = waitersByColumnAndTag.computeIfAbsent(filter.getColumnIndex(), _ -> new Long2ObjectOpenHashMap<>());
+for (long tag : filter.getTags()) {
+waitersByTag.computeIfAbsent(tag, (long _) -> new ArrayList<>(2)).add(waiter);
+}
+}
         });
     }
 
@@ -105,18 +103,21 @@ final class WaitingCursors {
             KeyFilter filter = waiter.filter;
             (filter == null ? unfilteredWaiters : filteredWaiters).remove(waiter);
             if (filter != null) {
-                waitersByColumnAndValue.computeIfPresent(filter.getColumnIndex(), (_, waitersByValue) -> {
-                    for (Object value : filter.getValues()) {
-                        waitersByValue.computeIfPresent(
-                                value, (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
-                    }
-                    return waitersByValue.isEmpty() ? null : waitersByValue;
-                });
-            }
-        });
-    }
+                waitersByColumnAndTag.computeIfPresent(filter.getColumnIndex(), (_, waitersByTag) -> {
+for (long tag : filter.getTags()) {
+List<Waiter> waiters = waitersByTag.get(tag);
+waiters.remove(waiter);
+if (waiters.isEmpty()) {
+waitersByTag.remove(tag);
+}
+}
+return waitersByTag.isEmpty() ? null : waitersByTag;
+});
+}
+});
+}
 
-    /**
+/**
      * Blocks until the feed has a row for {@code waiter} or {@code timeoutNanos} have passed, unless {@code seen} is no longer the tail.
      * Raises {@code offsets} past the chunks that arrive meanwhile without such a row.
      */
@@ -179,12 +180,12 @@ final class WaitingCursors {
                     endWait(waiter, woken);
                 }
             }
-            waitersByColumnAndValue.forEach((columnIndex, waitersByValue) -> {
-                for (CachedChunk chunk : chunks) {
-                    dispatchChunk(chunk, columnIndex, waitersByValue, woken);
-                }
-            });
-            tail = advanceTail(chunks, reached);
+            waitersByColumnAndTag.forEach((columnIndex, waitersByTag) -> {
+for (int index = 0; index < chunks.size() && waitingCount > 0; index++) {
+dispatchChunk(chunks.get(index), columnIndex, waitersByTag, woken);
+}
+});
+tail = advanceTail(chunks, reached);
         });
         woken.forEach(LockSupport::unpark);
     }
@@ -220,20 +221,13 @@ final class WaitingCursors {
                 offsets, Math.max(hasReached ? reached.completeNanos() : FeedCursor.NEVER, tail.completeNanos()));
     }
 
-    private void dispatchChunk(
-            CachedChunk chunk, int columnIndex, Map<Object, Set<Waiter>> waitersByValue, List<Thread> woken) {
-        if (chunk.getRows().getRowCount() == 0) {
-            return;
-        }
-        Vector column = chunk.getRows().getColumn(columnIndex);
-        chunk.getChains(columnIndex).forEachFirstRow(row -> {
-            for (Waiter waiter : waitersByValue.getOrDefault(column.getObject(row), Set.of())) {
-                endWait(waiter, woken);
-            }
-        });
-    }
+    private void dispatchChunk(CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Thread> woken) {
+if (chunk.getRows().getRowCount() > 0) {
+chunk.getChains(columnIndex).forEachTag(tag -> waitersByTag.getOrDefault(tag, List.of()).forEach(waiter -> endWait(waiter, woken)));
+}
+}
 
-    private void endWait(Waiter waiter, List<Thread> woken) {
+private void endWait(Waiter waiter, List<Thread> woken) {
         Thread thread = waiter.thread;
         if (thread != null) {
             waiter.skippedOffsets = tail.offsets();

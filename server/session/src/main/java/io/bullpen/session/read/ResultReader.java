@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches and decodes offset ranges of a query's result topic. Calls block, and after a failure it can only be closed. */
 public final class ResultReader implements AutoCloseable {
-    private static final int MAX_CHUNK_VALUE_COUNT = 32 << 10;
+    private static final int MAX_CHUNK_VALUE_COUNT = 48 << 10;
     private static final int MAX_CHUNK_INPUT_BYTES = 512 << 10;
 
     private final TopicReader reader;
