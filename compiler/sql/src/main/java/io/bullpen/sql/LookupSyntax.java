@@ -2,6 +2,7 @@ package io.bullpen.sql;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlType;
+import io.bullpen.sql.lexer.ReservedWords;
 import io.bullpen.sql.lexer.Timestamps;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public record LookupSyntax(
         List<@Nullable Item> items, String relation, Map<String, List<Operand>> operandsByColumn, int limit) {
     private static final int MAX_LENGTH = 4 << 10;
-    private static final Set<String> LITERAL_WORDS = Set.of("null", "true", "false", "unknown");
     private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,18}");
 
     /** A selected column, and its name in the result. */
@@ -180,7 +180,7 @@ public record LookupSyntax(
         private String readName() {
             Token token = cursor.readToken();
             failed |=
-                    !token.isIdentifier() || (token.kind() == Token.Kind.WORD && LITERAL_WORDS.contains(token.value()));
+                    !token.isIdentifier() || (token.kind() == Token.Kind.WORD && ReservedWords.contains(token.value()));
             return token.value();
         }
     }

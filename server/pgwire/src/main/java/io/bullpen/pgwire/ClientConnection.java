@@ -159,9 +159,16 @@ final class ClientConnection implements Runnable {
 
     private void serveStatements(SqlSession session, QueryProtocol protocol) throws InterruptedException {
         // Without credentials no session loses its authorization.
-Future<?> authorizationCheck = authenticator == null ? CompletableFuture.allOf() : channel.getSocket().eventLoop()
-.scheduleWithFixedDelay(() -> endIfUnauthorized(session), 0, AUTHORIZATION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-long cancelKey = cancelRegistry.register(channel.getCancellation());
+        Future<?> authorizationCheck = authenticator == null
+                ? CompletableFuture.allOf()
+                : channel.getSocket()
+                        .eventLoop()
+                        .scheduleWithFixedDelay(
+                                () -> endIfUnauthorized(session),
+                                0,
+                                AUTHORIZATION_INTERVAL_MILLIS,
+                                TimeUnit.MILLISECONDS);
+        long cancelKey = cancelRegistry.register(channel.getCancellation());
         try {
             channel.write(BackendMessage.ofBackendKeyData(cancelKey));
             protocol.serveMessages();

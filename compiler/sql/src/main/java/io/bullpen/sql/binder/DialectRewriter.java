@@ -4,6 +4,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.lexer.Intervals;
+import io.bullpen.sql.lexer.ReservedWords;
 import io.bullpen.sql.lexer.Timestamps;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
@@ -36,11 +37,6 @@ final class DialectRewriter {
     /** Calcite's time to parse a run of operators grows with the square of its length. */
     private static final int MAX_RUN_LENGTH = 10_000;
 
-    private static final Set<String> KEYWORDS = splitList("""
-            all, and, as, asc, between, by, case, cross, desc, distinct, else, end, escape, except, exists, false,
-            following, from, full, group, having, ilike, in, inner, intersect, is, join, lateral, left, like, limit,
-            natural, not, null, offset, on, or, order, outer, over, preceding, qualify, right, select, table, then,
-            true, union, unknown, using, values, when, where, window, with""");
     private static final Set<String> TIME_TYPES = Set.of("date", "timestamp", "timestamptz");
     private static final Set<String> LITERAL_KEYWORDS = Set.of("false", "null", "true", "unknown");
     private static final Set<String> KEYWORD_PAIRS = splitList("""
@@ -179,7 +175,7 @@ final class DialectRewriter {
             case "rows", "range" ->
                 (!brackets.isEmpty() && brackets.getFirst().isWindow())
                         || cursor.peekToken(-3).matches("offset");
-            default -> KEYWORDS.contains(word.value());
+            default -> ReservedWords.contains(word.value());
         };
     }
 

@@ -72,6 +72,12 @@ record NameScope(List<Field> fields) {
                             ? field.name().startsWith(name)
                             : field.name().equals(name))
                     .toList();
+            if (matches.isEmpty()
+                    && qualifierLength == 0
+                    && names.size() > 2
+                    && names.getFirst().equals("public")) {
+                return findFields(identifier.getComponent(1, names.size()));
+            }
             if (!matches.isEmpty() || qualifierLength == 0) {
                 return matches;
             }

@@ -38,7 +38,9 @@ public final class KeyFilter {
     }
 
     long estimateBytes() {
-        return values.stream().mapToLong(value -> VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0)).sum();
+        return values.stream()
+                .mapToLong(value -> VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0))
+                .sum();
     }
 
     /** Returns the rows of {@code chunk} that have the tag of a value, in ascending order. */

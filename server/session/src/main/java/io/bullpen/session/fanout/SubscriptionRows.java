@@ -99,10 +99,10 @@ public final class SubscriptionRows implements ResultCursor<List<@Nullable Objec
 
     private boolean addRow(List<@Nullable Object> row, List<List<@Nullable Object>> rows) {
         KeyFilter keys = filter.keys();
-if (keys != null && !keys.acceptsRow(row)) {
-return true;
-}
-row.add(formatPosition());
+        if (keys != null && !keys.acceptsRow(row)) {
+            return true;
+        }
+        row.add(formatPosition());
         rows.add(row);
         long rowBytes = MemoryCharge.estimateBytes(row);
         batchBytes += rowBytes;

@@ -77,11 +77,14 @@ final class WaitingCursors {
             KeyFilter filter = waiter.filter;
             (filter == null ? unfilteredWaiters : filteredWaiters).add(waiter);
             if (filter != null) {
-                var waitersByTag = waitersByColumnAndTag.computeIfAbsent(filter.getColumnIndex(), _ -> new Long2ObjectOpenHashMap<>());
-for (long tag : filter.getTags()) {
-waitersByTag.computeIfAbsent(tag, (long _) -> new ArrayList<>(2)).add(waiter);
-}
-}
+                var waitersByTag = waitersByColumnAndTag.computeIfAbsent(
+                        filter.getColumnIndex(), _ -> new Long2ObjectOpenHashMap<>());
+                for (long tag : filter.getTags()) {
+                    waitersByTag
+                            .computeIfAbsent(tag, (long _) -> new ArrayList<>(2))
+                            .add(waiter);
+                }
+            }
         });
     }
 
@@ -104,20 +107,20 @@ waitersByTag.computeIfAbsent(tag, (long _) -> new ArrayList<>(2)).add(waiter);
             (filter == null ? unfilteredWaiters : filteredWaiters).remove(waiter);
             if (filter != null) {
                 waitersByColumnAndTag.computeIfPresent(filter.getColumnIndex(), (_, waitersByTag) -> {
-for (long tag : filter.getTags()) {
-List<Waiter> waiters = waitersByTag.get(tag);
-waiters.remove(waiter);
-if (waiters.isEmpty()) {
-waitersByTag.remove(tag);
-}
-}
-return waitersByTag.isEmpty() ? null : waitersByTag;
-});
-}
-});
-}
+                    for (long tag : filter.getTags()) {
+                        List<Waiter> waiters = waitersByTag.get(tag);
+                        waiters.remove(waiter);
+                        if (waiters.isEmpty()) {
+                            waitersByTag.remove(tag);
+                        }
+                    }
+                    return waitersByTag.isEmpty() ? null : waitersByTag;
+                });
+            }
+        });
+    }
 
-/**
+    /**
      * Blocks until the feed has a row for {@code waiter} or {@code timeoutNanos} have passed, unless {@code seen} is no longer the tail.
      * Raises {@code offsets} past the chunks that arrive meanwhile without such a row.
      */
@@ -181,11 +184,11 @@ return waitersByTag.isEmpty() ? null : waitersByTag;
                 }
             }
             waitersByColumnAndTag.forEach((columnIndex, waitersByTag) -> {
-for (int index = 0; index < chunks.size() && waitingCount > 0; index++) {
-dispatchChunk(chunks.get(index), columnIndex, waitersByTag, woken);
-}
-});
-tail = advanceTail(chunks, reached);
+                for (int index = 0; index < chunks.size() && waitingCount > 0; index++) {
+                    dispatchChunk(chunks.get(index), columnIndex, waitersByTag, woken);
+                }
+            });
+            tail = advanceTail(chunks, reached);
         });
         woken.forEach(LockSupport::unpark);
     }
@@ -221,13 +224,16 @@ tail = advanceTail(chunks, reached);
                 offsets, Math.max(hasReached ? reached.completeNanos() : FeedCursor.NEVER, tail.completeNanos()));
     }
 
-    private void dispatchChunk(CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Thread> woken) {
-if (chunk.getRows().getRowCount() > 0) {
-chunk.getChains(columnIndex).forEachTag(tag -> waitersByTag.getOrDefault(tag, List.of()).forEach(waiter -> endWait(waiter, woken)));
-}
-}
+    private void dispatchChunk(
+            CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Thread> woken) {
+        if (chunk.getRows().getRowCount() > 0) {
+            chunk.getChains(columnIndex)
+                    .forEachTag(
+                            tag -> waitersByTag.getOrDefault(tag, List.of()).forEach(waiter -> endWait(waiter, woken)));
+        }
+    }
 
-private void endWait(Waiter waiter, List<Thread> woken) {
+    private void endWait(Waiter waiter, List<Thread> woken) {
         Thread thread = waiter.thread;
         if (thread != null) {
             waiter.skippedOffsets = tail.offsets();

@@ -11,17 +11,20 @@ import org.jspecify.annotations.Nullable;
 /** The text and CSV formats of {@code COPY}. */
 public final class CopyFormat {
     private final CSVFormat format;
-private final CopyOptions options;
+    private final CopyOptions options;
 
-/** The characters that never need an escape, by their codes. */
-private final boolean[] plainCharacters = new boolean[128];
+    /** The characters that never need an escape, by their codes. */
+    private final boolean[] plainCharacters = new boolean[128];
 
     public CopyFormat(CopyOptions options) {
         this.options = options;
-for (char character = ' '; character <= '~'; character++) {
-plainCharacters[character] = character != '\\' && character != options.delimiter() && character != options.quote() && character != options.escape();
-}
-CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
+        for (char character = ' '; character <= '~'; character++) {
+            plainCharacters[character] = character != '\\'
+                    && character != options.delimiter()
+                    && character != options.quote()
+                    && character != options.escape();
+        }
+        CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
         if (options.csv()) {
             // In this quote mode, a quoted field is never NULL.
             builder.setQuote(options.quote())
@@ -40,15 +43,15 @@ CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
 
     public String formatRow(List<Column> columns, List<@Nullable Object> row) {
         @Nullable String[] fields = new String[row.size()];
-boolean isPlain = true;
-for (int index = 0; index < fields.length; index++) {
+        boolean isPlain = true;
+        for (int index = 0; index < fields.length; index++) {
             Object value = row.get(index);
             if (value != null) {
                 fields[index] = ValueText.formatValue(value, columns.get(index).type());
-}
-isPlain = isPlain && isPlain(fields[index]);
-}
-return isPlain ? formatPlainLine(fields) : formatLine(fields);
+            }
+            isPlain = isPlain && isPlain(fields[index]);
+        }
+        return isPlain ? formatPlainLine(fields) : formatLine(fields);
     }
 
     CSVFormat getCsvFormat() {
@@ -59,30 +62,30 @@ return isPlain ? formatPlainLine(fields) : formatLine(fields);
         return format.format(fields) + "\n";
     }
 
-/** Is {@link #formatLine} for fields without special characters, without the printer and the copy of the format that the library creates for each line. */
-private String formatPlainLine(@Nullable String[] fields) {
-StringBuilder line = new StringBuilder(16 * fields.length);
-for (int index = 0; index < fields.length; index++) {
-if (options.csv()) {
-line.append(options.quote()).append(fields[index]).append(options.quote());
-} else {
-line.append(fields[index]);
-}
-line.append(index + 1 < fields.length ? options.delimiter() : '\n');
-}
-return line.toString();
-}
+    /** Is {@link #formatLine} for fields without special characters, without the printer and the copy of the format that the library creates for each line. */
+    private String formatPlainLine(@Nullable String[] fields) {
+        StringBuilder line = new StringBuilder(16 * fields.length);
+        for (int index = 0; index < fields.length; index++) {
+            if (options.csv()) {
+                line.append(options.quote()).append(fields[index]).append(options.quote());
+            } else {
+                line.append(fields[index]);
+            }
+            line.append(index + 1 < fields.length ? options.delimiter() : '\n');
+        }
+        return line.toString();
+    }
 
-private boolean isPlain(@Nullable String field) {
-if (field == null) {
-return false;
-}
-for (int index = 0; index < field.length(); index++) {
-char character = field.charAt(index);
-if (character >= plainCharacters.length || !plainCharacters[character]) {
-return false;
-}
-}
-return true;
-}
+    private boolean isPlain(@Nullable String field) {
+        if (field == null) {
+            return false;
+        }
+        for (int index = 0; index < field.length(); index++) {
+            char character = field.charAt(index);
+            if (character >= plainCharacters.length || !plainCharacters[character]) {
+                return false;
+            }
+        }
+        return true;
+    }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
 final class ExpressionRewriter {
     /** The functions that are called without parentheses. */
     static final Set<String> NILADIC_FUNCTIONS =
-            Set.of("current_catalog", "current_schema", "current_user", "session_user");
+            Set.of("current_catalog", "current_schema", "current_user", "session_user", "user");
 
     private static final Set<String> VERBATIM_TOKENS = Set.of("""
             all and any array as asc between by case cross desc distinct else end escape exists false filter first from

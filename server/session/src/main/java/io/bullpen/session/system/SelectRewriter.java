@@ -42,6 +42,9 @@ final class SelectRewriter {
 
     /** Rewrites a SELECT, or several with set operators between them. */
     static String rewriteQuery(List<SyntaxNode> nodes) {
+        if (!nodes.isEmpty() && nodes.getFirst().matches("with")) {
+            return rewriteWith(nodes);
+        }
         boolean isCompound = SyntaxNode.findIndex(nodes, SET_OPERATORS) < nodes.size();
         int end = isCompound ? SyntaxNode.findIndex(nodes, "order", "limit", "offset") : nodes.size();
         StringJoiner sql = new StringJoiner(" ");
@@ -65,6 +68,56 @@ final class SelectRewriter {
                 .toString();
     }
 
+    /** Each common table is a separator, a name, AS and a subquery. */
+    private static String rewriteWith(List<SyntaxNode> nodes) {
+        StringJoiner tables = new StringJoiner(", ", "WITH ", " ");
+        int start = 0;
+        do {
+            if (start + 4 >= nodes.size()
+                    || !nodes.get(start + 2).matches("as")
+                    || !nodes.get(start + 3).isSubquery()) {
+                throw nodes.get(start).createUnsupportedError();
+            }
+            tables.add(formatName(nodes.get(start + 1)) + " AS ("
+                    + rewriteQuery(nodes.get(start + 3).children()) + ")");
+            start += 4;
+        } while (nodes.get(start).matches(","));
+        return tables + rewriteQuery(nodes.subList(start, nodes.size()));
+    }
+
+    private String rewriteFrom() {
+        return from.isEmpty()
+                ? ""
+                : SyntaxNode.splitAtCommas(from.subList(1, from.size())).stream()
+                        .map(SelectRewriter::rewriteFromItem)
+                        .collect(Collectors.joining(", ", "FROM ", ""));
+    }
+
+    /** A call with an alias is a table whose one column has that name too. */
+    private static String rewriteFromItem(List<SyntaxNode> item) {
+        boolean hasAlias = item.size() == 3 || (item.size() == 4 && item.get(2).matches("as"));
+        if (!hasAlias || !isCall(item.subList(0, 2)) || item.getFirst().matches(SET_FUNCTIONS)) {
+            return ExpressionRewriter.rewriteNodes(item);
+        }
+        SyntaxNode function = item.getFirst();
+        String rows = SqlFunctions.hasTemplate("from." + function.token().value())
+                ? SqlFunctions.expandTemplate(
+                        "from.",
+                        function,
+                        SyntaxNode.splitAtCommas(item.get(1).children()).stream()
+                                .map(ExpressionRewriter::rewriteNodes)
+                                .toList())
+                : "SELECT " + ExpressionRewriter.rewriteNodes(item.subList(0, 2));
+        return "(%s) %s(%2$s)".formatted(rows, formatName(item.getLast()));
+    }
+
+    private static String formatName(SyntaxNode name) {
+        if (!name.token().isIdentifier()) {
+            throw name.createUnsupportedError();
+        }
+        return SqlScript.quoteIdentifier(name.token().value());
+    }
+
     private String rewriteSelect() {
         List<List<SyntaxNode>> items = SyntaxNode.splitAtCommas(selectList);
         if (isAlwaysEmpty()
@@ -86,7 +139,7 @@ final class SelectRewriter {
                 " ",
                 distinct ? "SELECT DISTINCT" : "SELECT",
                 items.stream().map(SelectRewriter::rewriteItem).collect(Collectors.joining(", ")),
-                ExpressionRewriter.rewriteNodes(from),
+                rewriteFrom(),
                 subscriptJoin,
                 ExpressionRewriter.rewriteNodes(laterClauses));
     }

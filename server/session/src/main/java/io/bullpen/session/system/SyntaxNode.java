@@ -24,9 +24,9 @@ record SyntaxNode(Token token, List<SyntaxNode> children) {
     private static List<SyntaxNode> readNodes(TokenCursor cursor, String terminator, int depth) {
         List<SyntaxNode> nodes = new ArrayList<>();
         while (!cursor.isAtEnd() && !cursor.peekToken().matches(terminator)) {
-            cursor.tryConsume("pg_catalog", ".");
+            skipSchema(cursor, "pg_catalog");
             if (cursor.peekToken(3).matches("(")) {
-                cursor.tryConsume("information_schema", ".");
+                skipSchema(cursor, "information_schema");
             }
             Token token = cursor.readToken();
             if (depth > MAX_DEPTH || nodes.size() > MAX_RUN_LENGTH) {
@@ -50,6 +50,15 @@ record SyntaxNode(Token token, List<SyntaxNode> children) {
             cursor.expectTokens(terminator);
         }
         return nodes;
+    }
+
+    private static void skipSchema(TokenCursor cursor, String schema) {
+        if (cursor.peekToken().isIdentifier()
+                && cursor.peekToken().value().equals(schema)
+                && cursor.peekToken(1).matches(".")) {
+            cursor.readToken();
+            cursor.readToken();
+        }
     }
 
     /** Joins the characters of an operator such as {@code !~*}. Returns {@code first} if it starts none. */
@@ -84,7 +93,7 @@ record SyntaxNode(Token token, List<SyntaxNode> children) {
     }
 
     boolean isSubquery() {
-        return !children.isEmpty() && children.getFirst().matches("select");
+        return !children.isEmpty() && children.getFirst().matches("select", "with");
     }
 
     QueryException createUnsupportedError() {

@@ -5,6 +5,11 @@ CREATE ALIAS format_type FOR 'io.bullpen.session.system.JavaFunctions.formatType
 CREATE ALIAS matches_pattern FOR 'io.bullpen.session.system.JavaFunctions.matchesPattern';
 CREATE ALIAS parse_name FOR 'io.bullpen.session.system.JavaFunctions.parseName';
 CREATE ALIAS join_elements FOR 'io.bullpen.session.system.JavaFunctions.joinElements';
+CREATE ALIAS split_text FOR 'io.bullpen.session.system.JavaFunctions.splitText';
+CREATE ALIAS format_text FOR 'io.bullpen.session.system.JavaFunctions.formatText';
+CREATE ALIAS quote_identifier FOR 'io.bullpen.session.system.JavaFunctions.quoteIdentifier';
+CREATE ALIAS parse_identifiers FOR 'io.bullpen.session.system.JavaFunctions.parseIdentifiers';
+CREATE ALIAS allows_only_reading FOR 'io.bullpen.session.system.JavaFunctions.allowsOnlyReading';
 
 -- Tables that SystemRows fills, starting with the first column.
 CREATE TABLE pg_namespace (oid INT PRIMARY KEY, nspname VARCHAR, nspowner INT, nspacl VARCHAR ARRAY);
@@ -13,7 +18,7 @@ CREATE TABLE pg_database (
     datistemplate BOOLEAN DEFAULT FALSE, datallowconn BOOLEAN DEFAULT TRUE, datcollate VARCHAR DEFAULT 'C',
     datctype VARCHAR DEFAULT 'C', daticulocale VARCHAR, datacl VARCHAR ARRAY);
 CREATE TABLE pg_roles (oid INT PRIMARY KEY, rolname VARCHAR);
-CREATE TABLE pg_settings (name VARCHAR, setting VARCHAR);
+CREATE TABLE pg_settings (name VARCHAR, setting VARCHAR, reset_val VARCHAR AS setting);
 CREATE TABLE pg_type (
     oid INT PRIMARY KEY, typname VARCHAR, typlen INT, typnamespace INT, typtype VARCHAR DEFAULT 'b',
     typdelim VARCHAR DEFAULT ',', typrelid INT DEFAULT 0, typelem INT DEFAULT 0, typarray INT DEFAULT 0,
@@ -60,6 +65,7 @@ CREATE TABLE pg_opclass (oid INT, opcname VARCHAR, opcdefault BOOLEAN);
 CREATE TABLE pg_policy (oid INT, polname VARCHAR, polrelid INT);
 CREATE TABLE pg_publication (oid INT, pubname VARCHAR);
 CREATE TABLE pg_sequence (seqrelid INT);
+CREATE TABLE pg_stat_user_tables (relid INT, schemaname VARCHAR, relname VARCHAR, n_live_tup BIGINT);
 CREATE TABLE pg_statistic_ext (oid INT, stxrelid INT, stxname VARCHAR);
 CREATE TABLE pg_tablespace (oid INT, spcname VARCHAR);
 CREATE TABLE pg_trigger (oid INT, tgrelid INT, tgname VARCHAR);
@@ -94,7 +100,7 @@ SELECT datname AS table_catalog, 'public' AS table_schema, relname AS table_name
         WHEN 'float8' THEN 53 END AS numeric_precision,
     CASE typname WHEN 'numeric' THEN MOD(atttypmod - 4, 65536) WHEN 'int4', 'int8' THEN 0 END AS numeric_scale,
     CASE typname WHEN 'timestamp' THEN atttypmod WHEN 'date' THEN 0 END AS datetime_precision,
-    'pg_catalog' AS udt_schema, typname AS udt_name
+    'pg_catalog' AS udt_schema, typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_database, pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid;
 
 CREATE VIEW standard_schema.table_constraints AS

@@ -22,14 +22,26 @@ class CopyFormatTest {
         Random random = new Random(1);
         List<Column> columns = Collections.nCopies(2, new Column("text", SqlType.VARCHAR, true));
         for (int round = 0; round < 20_000; round++) {
-            CopyFormat format = new CopyFormat(new CopyOptions(csv, false, ",|.\t".charAt(random.nextInt(4)), "\"'".charAt(random.nextInt(2)), "\"\\-".charAt(random.nextInt(3)), round % 2 == 0 ? "" : "N", false));
+            CopyFormat format = new CopyFormat(new CopyOptions(
+                    csv,
+                    false,
+                    ",|.\t".charAt(random.nextInt(4)),
+                    "\"'".charAt(random.nextInt(2)),
+                    "\"\\-".charAt(random.nextInt(3)),
+                    round % 2 == 0 ? "" : "N",
+                    false));
             List<Object> row = Arrays.asList(drawText(random), drawText(random));
-            assertThat(format.formatRow(columns, row)).isEqualTo(format.getCsvFormat().format(row.toArray()) + "\n");
+            assertThat(format.formatRow(columns, row))
+                    .isEqualTo(format.getCsvFormat().format(row.toArray()) + "\n");
         }
     }
 
     private static Object drawText(Random random) {
         int length = random.nextInt(-1, 4);
-        return length < 0 ? null : random.ints(length, 0, CHARACTERS.length()).mapToObj(index -> CHARACTERS.substring(index, index + 1)).collect(Collectors.joining());
+        return length < 0
+                ? null
+                : random.ints(length, 0, CHARACTERS.length())
+                        .mapToObj(index -> CHARACTERS.substring(index, index + 1))
+                        .collect(Collectors.joining());
     }
 }
