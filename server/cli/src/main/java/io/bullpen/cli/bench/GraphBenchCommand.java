@@ -4,6 +4,7 @@ import io.bullpen.benchmark.graph.GraphBenchmark;
 import io.bullpen.cli.common.Installation;
 import io.bullpen.generator.options.Layout;
 import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.table.DataFormat;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Option(names = "--symbols", description = "Number of symbols.")
     private int symbolCount = 40_000;
+
+    @Option(names = "--zipf", paramLabel = "EXPONENT", description = "The skew of the symbols.")
+    private double zipfExponent = SymbolMix.DEFAULT_ZIPF_EXPONENT;
 
     @Option(names = "--hot-share", description = "Share of the most traded symbol, or 0 for its Zipf share.")
     private double hotShare;
@@ -95,6 +99,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 format,
                 partitioning,
                 symbolCount,
+                zipfExponent,
                 hotShare,
                 Layout.parse(layout),
                 splitsKeys,

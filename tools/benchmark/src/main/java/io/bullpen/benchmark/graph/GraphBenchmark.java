@@ -44,6 +44,7 @@ public final class GraphBenchmark {
             DataFormat format,
             @Nullable String partitioning,
             int symbolCount,
+            double zipfExponent,
             double hotShare,
             Layout layout,
             boolean splitsKeys,
@@ -116,7 +117,7 @@ public final class GraphBenchmark {
     private SymbolMix readSymbols() throws IOException {
         List<String> names = SymbolMix.resizeNames(
                 SymbolMix.readNames(settings.directory().resolve("symbols.csv")), settings.symbolCount());
-        return new SymbolMix(names, SymbolMix.DEFAULT_ZIPF_EXPONENT, settings.hotShare(), Duration.ZERO);
+        return new SymbolMix(names, settings.zipfExponent(), settings.hotShare(), Duration.ZERO);
     }
 
     private MemoryFeed createFeed(StreamModel stream, long feedSeed) throws IOException {
