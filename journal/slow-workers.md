@@ -1,0 +1,60 @@
+# Slow workers
+
+## Problem
+
+Every stage waits for its slowest task, and the leader judged only whether a worker was alive. With one of four workers stopped for 270 ms of every 300, the delay at 1M events/s reached 29 s and kept growing.
+The leader saw a backlog and busy tasks, doubled the demand, discarded the healthy standby as too small, and restarted on all four workers. The simulation could not show it, because its tasks took no time.
+
+*Delay* below is the wall clock minus the committed event time, sampled twice a second. It includes 0.2 s of lateness and a heartbeat, so 0.7 to 1.3 s is healthy.
+
+## What to measure
+
+| option | why not, or why |
+| --- | --- |
+| Busy time per row, against the other tasks | Not built. Rows differ in cost by key, and a standby's code is colder than the active copy's. It also says nothing about an idle worker, so it can neither keep tasks off one nor readmit it. |
+| The step times of the active copy against the standby's | Not built. It is equal work, but names no worker, and needs a standby. |
+| Linux's `schedstat` and stolen time | Not built. They miss a stopped process and a slower core. |
+| **A late timer, CPU time against the clock, and a fixed computation** | Kept. None depends on rows. `ProcessCpuMeter` says which cause each shows. |
+
+Details that the design needed:
+
+- Collections are subtracted, or a worker with more state would seem slow.
+- The thread with the most **CPU time** is reported, not the busiest by the clock. Three threads that wait for the planner's lock have no CPU time.
+- A process that uses its cores counts as fast, however long its threads wait for its own compiler.
+- The fixed computation is `Deflater` on 4 KiB: native, so it does not wait for the JIT compiler, and scalar, so it differs less between processors than a checksum would.
+- **Wrong at first:** a throttled idle worker showed 45% instead of about 10%. Its benchmark repeated the fixed computation in warm caches, and its peers ran it once in cold ones. Now all time the second of two runs. It then
+  showed 24%, because the timer's period and the benchmark hide 40 ms of each pause.
+
+## When to act
+
+A threshold on speed alone would exclude an older machine that has little to do, and cost the standby. So the leader accumulates **lost time**: the stalled share, plus the busy share times the missing speed, less a
+quarter. 0.3 s of it allows a takeover, which is cheap. Moving without a standby is not, so it needs 2 s of such samples, and one pause counts for at most 0.5 s.
+
+The reference is the upper median. A worker whose heartbeat is overdue counts as 0, or the first to report a pause of the whole host would be blamed for it.
+
+## Results
+
+One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The output of these runs was not compared with the reference; that of the fault test below was.
+
+| machine | workers | events/s | standby | commit | highest delay, s | then |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32 vCPUs, Zen 5 | 4 of 4 threads | 1M | yes | 2c594c4d | 29, growing | |
+| 32 vCPUs of AMD EPYC, otherwise idle | the same | 1M | yes | 906abb73 | **1.50, 1.57, 1.44** | 0.9 to 1.2 |
+| the same | the same | 2M | yes | 906abb73 | **1.63** | 0.9 to 1.3 |
+| 8 cores of a shared Emerald Rapids | 4 of 1 thread | 100,000 | no | 2c594c4d | 7.9 | 6.6 to 7.9 |
+| the same | the same | 100,000 | no | 9cd3a891 | **5.4** | 1.1, from 10 s on |
+
+A takeover took 0.12 to 0.14 s from the decision. With default options, the dataflow then moved from 8 tasks to all 12 threads of the three healthy workers, which leaves no standby.
+Without a standby the 2 s are missed: 2.5 s pass until the worker is slow, and then the successor must restore and catch up. That needs the [shard map](shard-map.md).
+
+## The demand
+
+Two rules stop slowness from looking like a lack of cores. Samples are skipped while a worker of the copy is degraded or slow. And a backlog adds tasks only if some thread is 70% busy; the old rule, a mean of 30%, was met by tasks that
+waited for Kafka or for each other most of the time.
+
+## Not solved
+
+- A slow link between just two workers is not recognized, because only the leader measures round trips. A standby on it is replaced when it lags.
+- Nothing can be done about a slow broker here. No worker is blamed for it.
+- The kernel of the test machine has no `netem`, so the fault test's slow links are bandwidth limits with a queue of 200 ms. A constant delay is tested only in the simulation.
+- A new leader knows no probations, and recognizes a slow worker again in 2.5 s.

@@ -1,0 +1,49 @@
+# Where the time goes
+
+## Problem
+
+The time of a step could be seen only in debug logs that were copied from every node, and Kafka's share of the latency was unknown.
+
+## Design
+
+Each task keeps the times of its last 32 steps, and `SHOW STEPS` fetches them on request. Heartbeats were the alternative, but they reach the leader five times a second from every worker, whether or not anyone looks.
+The coordinator reduces each phase to its quantiles, so the result does not grow with the tasks. `bench` polls it, so a remote cluster gives the same table. [The manual](../docs/benchmark.md#where-the-time-goes) defines the figures.
+
+The limit is the mean task's computing in a step, plus the floor: the latency of Kafka's own transactional producer and consumer on the same brokers, during the run.
+
+## At 906abb73
+
+One run each at 2M events/s for 60 s, of which the last 30 and 25 s were measured. The machine had 32 vCPUs of an AMD EPYC and ran nothing else: two pinned workers, three brokers with three replicas in memory, and the clients.
+A sample of each run equals the reference.
+
+```sh
+./bullpen bench --rate 2000000 --brokers 3 --pin-workers --workers 2 --threads 4 --worker-heap 10g --duration 60s --warm-up 30s
+```
+
+| | main job | mix 42864 |
+| --- | --- | --- |
+| tasks | 8 | 16 |
+| commit latency: median; p99; worst query's p99, ms | 510; 806; 880 | 768; 1,367; 1,582 |
+| floor: median (p99), ms | 139 (330) | 141 (620) |
+| step due until announced: median (p99), ms | 98 (172) | 133 (507) |
+| announced until committed: median (p99), ms | **247** (583) | **483** (1,002) |
+| limit of that, ms | **189** | **275** |
+| until 90% have committed: computing; waiting for other tasks; waiting for the commit | 19%; 16%; 65% | 28%; 20%; 52% |
+| cores: tasks; tasks blocked; transport; Kafka client; JVM | 2.47; 0.35; 0.14; 0.28; 0.14 | 9.57; 0.72; 0.21; 0.39; 0.20 |
+| broker cores | 5.8 | 5.7 |
+| tails from the median task to the last, per step, ms | 61 | 150 |
+| their causes: Kafka; slower rows; late start; more rows | 40%; 30%; 29%; 2% | 46%; 26%; 23%; 5% |
+
+These are the median step's milliseconds after its announcement, when half, 90% and all tasks had finished. The mean and the longest computing time follow in parentheses.
+
+| phase | main job | mix 42864 |
+| --- | --- | --- |
+| stage 0 | 5, 10, 10 (4, 5) | 11, 18, 24 (7, 10) |
+| stage 1 | 31, 39, 39 (19, 25) | 114, 137, 145 (76, 106) |
+| stage 2 | 42, 44, 44 (0, 0) | 152, 157, 160 (0, 1) |
+| stage 3 | 71, 82, 82 (26, 34) | 197, 208, 211 (40, 54) |
+| output | 85, 90, 90 | 213, 215, 218 |
+| commit | 231, 247, 247 | 421, 470, 483 |
+
+**On one machine, a step mostly waits for its commit.** That includes the commit interval, which is deliberate, but Kafka's own clients need 140 ms on these brokers too. The stages take 1.7 to 1.8 times their mean computing.
+Their tails are not skew: the last task had more rows in 2 to 5% of that time.
