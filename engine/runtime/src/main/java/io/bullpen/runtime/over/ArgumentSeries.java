@@ -3,6 +3,7 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
@@ -64,6 +65,7 @@ final class ArgumentSeries {
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
     private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
     private final Map<String, ExtremeHistory> deques = new LinkedHashMap<>();
+    private final Map<String, FrameColumn> historyColumns = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
     private final List<ColumnReader> results = new ArrayList<>();
     private long compactionBytes = MIN_COMPACTION_BYTES;
@@ -113,7 +115,7 @@ final class ArgumentSeries {
         arguments.forEach(ArgumentValues::beginBlock);
         deques.values().forEach(ExtremeHistory::prefetchDeques);
         starts.values().forEach(CallStart::beginBlock);
-        columns.forEach(FrameColumn::beginBlock);
+        columns.forEach(FrameColumn::updateFunction);
     }
 
     void finishBlock() {
@@ -127,8 +129,18 @@ final class ArgumentSeries {
         }
     }
 
-    void writeState(ByteWriter target, KeyChanges changes) {
-        codecs.forEach(codec -> codec.writeRows(target, changes));
+    /** Returns false if sealed rows have codes of strings, which are meaningless without this series. */
+    boolean canStoreLogs() {
+        return arguments.stream().noneMatch(values -> values.getType().kind() == TypeKind.VARCHAR);
+    }
+
+    /** Returns the calls with bounded frames that read a history of rows, by name. */
+    Map<String, FrameColumn> getHistoryColumns() {
+        return historyColumns;
+    }
+
+    void writeState(ByteWriter target, KeyChanges changes, boolean refersToLogs) {
+        codecs.forEach(codec -> codec.writeRows(target, changes, refersToLogs && canStoreLogs()));
         deques.forEach((name, deque) ->
                 NamedSections.writeSection(target, List.of(name), () -> deque.writeState(target, changes)));
         starts.forEach((name, start) ->
@@ -208,7 +220,7 @@ final class ArgumentSeries {
     /** Returns an equivalent series without the strings that have left every frame, which replaces this one. */
     ArgumentSeries createCompactCopy(KeyChanges allKeys) {
         ByteWriter state = new ByteWriter();
-        writeState(state, allKeys);
+        writeState(state, allKeys, /* refersToLogs= */ false);
         for (ArgumentValues values : arguments) {
             values.getHistory().releaseFields();
             values.getHistory().closeLog();
@@ -305,6 +317,9 @@ final class ArgumentSeries {
             unboundedCalls.put(call.aggregate().name(), column.getAccumulators());
         } else {
             earliestColumns.putIfAbsent(computation, column);
+            if (bounds.getExtremeFrame() == null) {
+                historyColumns.put(call.aggregate().name(), column);
+            }
         }
         return call.frame().includesLaterPeers()
                 ? new LastPeerColumn(column, call.aggregate().type(), keys, Objects.requireNonNull(times))

@@ -35,6 +35,11 @@ final class KeyEviction {
 
     /** Returns {@code state}, or a copy with only its live keys, which have new IDs. */
     OverState evictExpiredKeys(OverState state) {
+        return evictExpiredKeys(state, /* keepsSource= */ true);
+    }
+
+    /** Unless {@code keepsSource}, a copy takes over the logs of {@code state}. */
+    OverState evictExpiredKeys(OverState state, boolean keepsSource) {
         if (!keysExpire || (state.keys.size() < thresholdKeyCount && state.getRetainedBytes() < thresholdBytes)) {
             return state;
         }
@@ -42,7 +47,11 @@ final class KeyEviction {
         OverState result = state;
         if (liveKeyIds.length <= state.keys.size() / 2) {
             result = createState();
-            result.copyStates(state, liveKeyIds);
+            if (keepsSource) {
+                result.copyStates(state, liveKeyIds);
+            } else {
+                result.moveStates(state, liveKeyIds);
+            }
         }
         thresholdBytes = Math.max(MIN_BYTES, KEYS_PER_LIVE_KEY * result.getRetainedBytes());
         thresholdKeyCount = Math.max(MIN_KEY_COUNT, KEYS_PER_LIVE_KEY * liveKeyIds.length);

@@ -13,6 +13,7 @@ import io.bullpen.runtime.over.block.BlockInput;
 import io.bullpen.runtime.over.block.ForwardingColumn;
 import io.bullpen.runtime.over.block.PeerBuffer;
 import io.bullpen.runtime.over.block.RowRange;
+import io.bullpen.state.StateLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +82,7 @@ public final class OverOperator implements StatefulOperator {
         }
         state.compactHistories();
         state.keys.finishStep();
-        OverState retained = eviction.evictExpiredKeys(state);
-        if (!retained.equals(state)) {
-            state.closeLogs();
-            state = retained;
-        }
+        state = eviction.evictExpiredKeys(state, /* keepsSource= */ false);
     }
 
     @Override
@@ -100,12 +97,24 @@ public final class OverOperator implements StatefulOperator {
 
     @Override
     public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
-        state.snapshots.restoreState(snapshotAndDeltas, filter);
+        restoreState(snapshotAndDeltas, List.of(), filter);
+    }
+
+    @Override
+    public void restoreState(List<ByteSlice> snapshotAndDeltas, List<StateLog> logs, KeyFilter filter) {
+        state.snapshots.restoreState(snapshotAndDeltas, logs, filter);
+    }
+
+    @Override
+    public List<StateLog> listLogs() {
+        return state.snapshots.listLogs();
     }
 
     @Override
     public long getRetainedBytes() {
-        return state.getRetainedBytes();
+        // Logs with strings are not listed, so nothing else counts them.
+        return state.getRetainedBytes()
+                - listLogs().stream().mapToLong(StateLog::getLiveBytes).sum();
     }
 
     @Override

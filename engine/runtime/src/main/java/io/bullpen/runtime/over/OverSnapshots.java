@@ -11,6 +11,7 @@ import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.NamedSections;
+import io.bullpen.state.StateLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * | complete: byte | new key count: varint | new keys, in order of ID | changed key count: varint |
  * | for each changed key: ID gap: varint | appended row count: varint | a section per argument, and one for times |
+ * | LogSections |
  * </pre>
  *
  * <p>An argument's section has the names of all its calls. If none of them survives, its rows are not needed.
@@ -37,6 +39,7 @@ final class OverSnapshots {
     private final @Nullable TimeRanges times;
     private final @Nullable KeyTimeouts timeouts;
     private final List<ArgumentSeries> allSeries;
+    private final LogSections logSections;
     private long[] writtenRowCounts = {};
     private int writtenKeyCount;
 
@@ -49,6 +52,11 @@ final class OverSnapshots {
         this.times = times;
         this.timeouts = timeouts;
         this.allSeries = allSeries;
+        logSections = new LogSections(allSeries, times);
+    }
+
+    List<StateLog> listLogs() {
+        return logSections.listLogs();
     }
 
     void writeSnapshot(ByteWriter target) {
@@ -67,7 +75,8 @@ final class OverSnapshots {
         int[] newKeyIds = IntStream.range(writtenKeyCount, keys.size()).toArray();
         writtenKeyCount = keys.size();
         writeKeys(target, newKeyIds, changes.keyIds(), changes);
-        writeSections(target, changes);
+        writeSections(target, changes, /* refersToLogs= */ true);
+        logSections.writeSections(target, changes);
     }
 
     StatefulOperator.KeyList listKeys() {
@@ -90,7 +99,7 @@ final class OverSnapshots {
                         Arrays.stream(keyIds).mapToLong(keys::getRowCount).toArray();
                 KeyChanges changes = new KeyChanges(keyIds, rowCounts, true);
                 writeKeys(target, keyIds, IntStream.range(0, keyIds.length).toArray(), changes);
-                writeSections(target, changes);
+                writeSections(target, changes, /* refersToLogs= */ false);
             }
 
             private int[] findKeyIds(int[] indexes) {
@@ -99,13 +108,14 @@ final class OverSnapshots {
         };
     }
 
-    private void writeSections(ByteWriter target, KeyChanges changes) {
+    private void writeSections(ByteWriter target, KeyChanges changes, boolean refersToLogs) {
         for (ArgumentSeries series : allSeries) {
-            NamedSections.writeSection(target, series.listCallNames(), () -> series.writeState(target, changes));
+            NamedSections.writeSection(
+                    target, series.listCallNames(), () -> series.writeState(target, changes, refersToLogs));
         }
         if (times != null && times.hasRanges()) {
             NamedSections.writeSection(
-                    target, TIME_SECTION, () -> times.getCodec().writeRows(target, changes));
+                    target, TIME_SECTION, () -> times.getCodec().writeRows(target, changes, refersToLogs));
         }
         if (timeouts != null) {
             NamedSections.writeSection(target, TIMEOUT_SECTION, () -> timeouts.writeState(target, changes));
@@ -113,7 +123,8 @@ final class OverSnapshots {
         keys.getBorrower().returnBuffers();
     }
 
-    void restoreState(List<ByteSlice> parts, StatefulOperator.KeyFilter filter) {
+    /** Takes the ownership of {@code logs}. */
+    void restoreState(List<ByteSlice> parts, List<StateLog> logs, StatefulOperator.KeyFilter filter) {
         int lastComplete = IntStream.range(0, parts.size())
                 .filter(i -> new ByteReader(parts.get(i)).readByte() != 0)
                 .max()
@@ -137,7 +148,10 @@ final class OverSnapshots {
             if (timeouts != null) {
                 sections.findSection(TIMEOUT_SECTION).ifPresent(section -> timeouts.readState(section, changes));
             }
+            logSections.readSections(sections, changes);
         }
+        logSections.finishRestore(logs, keyIds);
+        logs.forEach(StateLog::close);
         keys.getBorrower().returnBuffers();
     }
 

@@ -13,6 +13,7 @@ import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.KeyTimeouts;
 import io.bullpen.runtime.over.key.OperatorKeys;
 import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.state.StateLog;
 import io.bullpen.state.StateStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -62,12 +63,13 @@ final class OverState {
         timeouts = plan.keyTimeoutNanos() < plan.getLongestFrameNanos()
                 ? new KeyTimeouts(keys, plan.keyTimeoutNanos())
                 : null;
-        snapshots = new OverSnapshots(keys, times, timeouts, allSeries);
+
         plan.calls().stream()
                 .sorted(Comparator.comparingLong(PhysicalOperator.StartedCall::startNanos))
                 .collect(Collectors.groupingBy(
                         started -> started.call().aggregate().listInputs(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((_, calls) -> allSeries.add(new ArgumentSeries(calls, input, keys, times)));
+        snapshots = new OverSnapshots(keys, times, timeouts, allSeries);
     }
 
     static boolean hasRangeFrame(PhysicalOperator.Over plan) {
@@ -185,6 +187,20 @@ final class OverState {
         keys.getBorrower().returnBuffers();
     }
 
+    /** Is {@link #copyStates}, but takes over the logs of {@code source}, which must not be used afterwards. */
+    void moveStates(OverState source, int[] sourceKeyIds) {
+        List<StateLog> logs =
+                source.snapshots.listLogs().stream().map(StateLog::retain).toList();
+        if (logs.isEmpty()) {
+            copyStates(source, sourceKeyIds);
+        } else {
+            ByteWriter snapshot = new ByteWriter();
+            source.snapshots.writeSnapshot(snapshot);
+            snapshots.restoreState(List.of(snapshot.toSlice()), logs, (_, _) -> sourceKeyIds);
+        }
+        source.closeLogs();
+    }
+
     void copyStates(OverState source, int[] sourceKeyIds) {
         ByteWriter states = new ByteWriter();
         source.writeStates(states, sourceKeyIds);
@@ -198,6 +214,10 @@ final class OverState {
 
     /** Makes the keys as if they had never had a row, so that snapshots omit them. */
     void clearStates(int[] keyIds) {
+        if (!snapshots.listLogs().isEmpty()) {
+            // A key that returns divides its earlier rows between its ring and its chunks anew.
+            snapshots.discardWrittenCounts();
+        }
         for (int keyId : keyIds) {
             keys.addRows(keyId, -keys.getRowCount(keyId));
             if (times != null) {

@@ -20,6 +20,10 @@ import io.bullpen.runtime.OperatorHarness;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.RandomValues;
+import io.bullpen.state.LogFreezer;
+import io.bullpen.state.LogRestorer;
+import io.bullpen.state.PageFile;
+import io.bullpen.state.StateLog;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -34,6 +38,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -55,6 +61,8 @@ class OverOperatorTest {
     private static final int NUMERIC_ARGUMENT_COUNT = 5;
     private static final ColumnReference INTEGER = ARGUMENTS.get(2);
     private static final ColumnReference TEXT = ARGUMENTS.getLast();
+    private static final StatefulOperator.KeyFilter ALL_KEYS =
+            (_, keyCount) -> IntStream.range(0, keyCount).toArray();
     private static final Step STEP = new Step(Position.BEGINNING, Position.BEGINNING, false);
 
     @Test
@@ -96,8 +104,50 @@ class OverOperatorTest {
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, frameRows), 0));
         harness.feedRows(drawRows(new Random(1), 0, 3 * frameRows));
         harness.finishStep(STEP);
-        assertThat(harness.getOperator().getRetainedBytes()).isBetween(3L * frameRows / 2, 3L * frameRows);
-        assertThat(harness.getOperator().getOwnedBytes()).isLessThan(frameRows);
+        assertThat(harness.getOperator().listLogs().stream()
+                        .mapToLong(StateLog::getLiveBytes)
+                        .sum())
+                .isBetween(3L * frameRows / 2, 5L * frameRows / 2);
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isLessThan(frameRows / 10);
+        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(frameRows);
+    }
+
+    /** One key's chunks outlive the others and are relocated, most keys expire, and each delta is restored. */
+    @Test
+    void restoresLongFramesFromLogsWhileChunksMoveAndKeysExpire() {
+        int rangeNanos = 8;
+        List<StartedCall> calls = List.of(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, rangeNanos), 0));
+        Random random = new Random(1);
+        OperatorHarness<OverOperator> harness = createHarness(random, List.of(OverPlans.KEY), calls);
+        Map<String, TreeMap<Long, Long>> sumsByKey = new HashMap<>();
+        List<ByteSlice> parts = new ArrayList<>();
+        for (long time = 0; time < 40; time++) {
+            harness.getOperator().beginStep(STEP);
+            List<Map<String, Object>> rows = new ArrayList<>();
+            for (int i = 0; i < 16_000; i++) {
+                String key = i < 15_000 ? "frequent" : i < 15_200 ? "rare" + time % 7 : time + "/" + i;
+                long value = random.nextLong() >> 20;
+                rows.add(Map.of(OverPlans.KEY.name(), key, PhysicalOperator.TIME.name(), time, INTEGER.name(), value));
+                sumsByKey.computeIfAbsent(key, _ -> new TreeMap<>()).merge(time, value, Long::sum);
+            }
+            harness.feedRows(rows);
+            for (List<Object> result : harness.finishStep(STEP)) {
+                long expected = sumsByKey.get(result.getFirst()).tailMap(time - rangeNanos).values().stream()
+                        .mapToLong(sum -> sum)
+                        .sum();
+                assertThat(result.getLast()).isEqualTo(expected);
+            }
+            parts.add(writeState(harness.getOperator()::writeDelta));
+            if (time % 19 == 18) {
+                AtomicInteger fetchCount = new AtomicInteger();
+                OperatorHarness<OverOperator> writer = harness;
+                harness = createHarness(random, List.of(OverPlans.KEY), calls);
+                harness.getOperator().restoreState(parts, copyLogs(writer, harness, fetchCount), ALL_KEYS);
+                assertThat(fetchCount).hasValue(0);
+            }
+        }
+        assertThat(harness.getOperator().getState().keys.size()).isLessThan(30_000);
     }
 
     @Test
@@ -137,12 +187,11 @@ class OverOperatorTest {
             for (int first = 0; first < 9_000; first += 3_000) {
                 writer.feedRows(rows.subList(first, first + 3_000));
                 writer.finishStep(STEP);
-                parts.add(writeState(writer.getOperator()::writeDelta));
             }
+            StatefulOperator.KeyList keys = writer.getOperator().listKeys();
+            parts.add(writeState(state -> keys.writeSnapshot(state, new int[] {0})));
             OperatorHarness<OverOperator> reader = createHarness(call);
-            reader.getOperator()
-                    .restoreState(
-                            parts, (_, keyCount) -> IntStream.range(0, keyCount).toArray());
+            reader.getOperator().restoreState(parts, ALL_KEYS);
             reader.feedRows(rows.subList(9_000, rows.size()));
             List<List<Object>> results = reader.finishStep(STEP);
             for (int i = 0; i < results.size(); i += 97) {
@@ -352,11 +401,11 @@ class OverOperatorTest {
     @Test
     void writesOnlyAppendedRowsToADelta() {
         OperatorHarness<OverOperator> harness = createHarness(
-                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 5_000), 0));
-        Map<String, Object> row = Map.of(INTEGER.name(), 1L << 40);
-        harness.feedRows(Collections.nCopies(8_000, row));
-        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(1_250, 1_550);
-        harness.feedRows(Collections.nCopies(10, row));
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 1_000), 0));
+        List<Map<String, Object>> rows = drawRows(new Random(1), 0, 1_610);
+        harness.feedRows(rows.subList(0, 1_600));
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(1_750, 2_300);
+        harness.feedRows(rows.subList(1_600, rows.size()));
         assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(300);
     }
 
@@ -366,6 +415,23 @@ class OverOperatorTest {
                 .mapToObj(time -> Map.<String, Object>of(
                         PhysicalOperator.TIME.name(), time, INTEGER.name(), slope * time + random.nextInt(10_000)))
                 .toList();
+    }
+
+    /** Returns the logs as a restore would, and counts the files that are read in {@code fetchCount}. */
+    private static List<StateLog> copyLogs(
+            OperatorHarness<OverOperator> writer, OperatorHarness<OverOperator> reader, AtomicInteger fetchCount) {
+        LogFreezer freezer = LogFreezer.forCopy(writer.getStore());
+        LogRestorer restorer = new LogRestorer(reader.getStore());
+        List<StateLog> logs =
+                restorer.openLogs(freezer.freezeLogs(writer.getOperator().listLogs()));
+        for (PageFile file : freezer.listFiles()) {
+            ByteSlice bytes = file.takeBytes();
+            restorer.getFiles().get(file.getNumber()).setSource(() -> {
+                fetchCount.incrementAndGet();
+                return bytes;
+            });
+        }
+        return logs;
     }
 
     private static ByteSlice writeState(Consumer<ByteWriter> writer) {
@@ -514,7 +580,13 @@ class OverOperatorTest {
             StatefulOperator.KeyFilter filter = (keys, keyCount) -> IntStream.range(0, keyCount)
                     .filter(row -> getOwner(keys[0].getObject(row)) == taskIndex)
                     .toArray();
-            tasks.get(taskIndex).harness().getOperator().restoreState(writer.parts(), filter);
+            tasks.get(taskIndex)
+                    .harness()
+                    .getOperator()
+                    .restoreState(
+                            writer.parts(),
+                            copyLogs(writer.harness(), tasks.get(taskIndex).harness(), new AtomicInteger()),
+                            filter);
         }
 
         private int getOwner(Object key) {

@@ -127,16 +127,13 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
     /** Returns the size of the state, in memory and on disk. */
     @Override
     public long getRetainedBytes() {
-        return getInstance().getRetainedBytes()
-                + coldKeys.getPageBytes()
-                + getInstance().listLogs().stream()
-                        .mapToLong(StateLog::getLiveBytes)
-                        .sum();
+        return getInstance().getRetainedBytes() + coldKeys.getPageBytes() + countLogBytes();
     }
 
-    /** Returns the memory that no eviction can free: the index, the sliced keys, and the peak of the largest key. */
+    /** Returns the memory that no eviction can free: the index, the sliced keys, the peak of the largest key, and what refers to large logs. */
     public long getPinnedBytes() {
         return coldKeys.getIndexBytes()
+                + (isMostlyInLogs() ? getInstance().getOwnedBytes() : 0)
                 + RESTORE_EXPANSION * Math.max(slicedKeys == null ? 0 : charge.getFloorBytes(), largestPageBytes);
     }
 
@@ -195,7 +192,18 @@ public final class StatefulNode extends ManagedOperator<StatefulOperator> {
     }
 
     boolean canEvict() {
-        return !running && !computingSlices && !getInstance().holdsRows();
+        return !running && !computingSlices && !getInstance().holdsRows() && !isMostlyInLogs();
+    }
+
+    /** Evicting the keys would then read and copy logs that can exceed the memory, and whose pages leave it by themselves. */
+    private boolean isMostlyInLogs() {
+        return countLogBytes() > Math.max(getInstance().getOwnedBytes(), memory.getWorkingSetBytes());
+    }
+
+    private long countLogBytes() {
+        return getInstance().listLogs().stream()
+                .mapToLong(StateLog::getLiveBytes)
+                .sum();
     }
 
     /** Moves all keys to disk. The frequent ones return with their next rows, so no order of use is tracked. */

@@ -125,7 +125,7 @@ public final class CallStart {
 
     private void setVisibleCount(KeyChanges changes, int index, long visibleCount) {
         int keyId = changes.keyIds()[index];
-        if (changes.isSelected(index) && visibleCount < retainedCounts.applyAsLong(keyId)) {
+        if (changes.isSelected(index)) {
             hiddenCounts = LongArrays.grow(hiddenCounts, keys.size());
             hiddenCounts[keyId] = keys.getRowCount(keyId) - visibleCount;
             firstAffectedKeyId = Math.min(firstAffectedKeyId, keyId);

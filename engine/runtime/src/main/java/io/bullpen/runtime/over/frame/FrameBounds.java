@@ -51,6 +51,10 @@ public final class FrameBounds {
         return unbounded;
     }
 
+    public @Nullable RangeFrameSizes getRange() {
+        return range;
+    }
+
     public @Nullable ExtremeFrame getExtremeFrame() {
         return extremeFrame;
     }

@@ -28,7 +28,7 @@ public final class RangeFrameSizes {
 
     private final ArgumentValues times;
     private final KeyRecords records;
-    /** The size of each key's last frame, where the search resumes. It is 0 after a restore. */
+    /** The size of each key's last frame, where the search resumes.  It can be 0 after a restore. */
     private final int lastSizeField;
 
     private final Supplier<Buffers> buffers;
@@ -70,8 +70,14 @@ public final class RangeFrameSizes {
         return maxSize;
     }
 
-    void clearKey(int keyId) {
-        records.setField(keyId, lastSizeField, 0);
+    /** Returns the size of a key's last frame, or 0 if it is unknown. */
+    public int getLastSize(int keyId) {
+        return (int) records.getField(keyId, lastSizeField);
+    }
+
+    public void setLastSize(int keyId, int size) {
+        records.setField(keyId, lastSizeField, size);
+        maxSize = Math.max(maxSize, size);
     }
 
     void computeSizes() {
@@ -170,7 +176,7 @@ public final class RangeFrameSizes {
         RingList rings = times.getBlockRings();
 
         for (int run = 0; run < runs.getCount(); run++) {
-            int lastSize = (int) records.getField(runs.getKeyId(run), lastSizeField);
+            int lastSize = getLastSize(runs.getKeyId(run));
             previousSizes[run] = lastSize > 0 ? lastSize : rings.getSizes()[run];
         }
         times.getHistory().prefetchValues(runs, rings, previousSizes, Integer.MAX_VALUE, this);

@@ -110,8 +110,8 @@ public final class TimeRanges {
     }
 
     public void clearKey(int keyId) {
-        rangesByLength.values().forEach(range -> range.clearKey(keyId));
-        startRanges.values().forEach(range -> range.clearKey(keyId));
+        rangesByLength.values().forEach(range -> range.setLastSize(keyId, 0));
+        startRanges.values().forEach(range -> range.setLastSize(keyId, 0));
         history.trimKey(keyId, 0);
     }
 

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.function;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -9,8 +11,11 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.frame.FrameBounds;
+import io.bullpen.runtime.over.frame.RangeFrameSizes;
 import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.runtime.over.sum.FrameSum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -70,10 +75,56 @@ public final class FrameColumn implements ColumnReader {
         return (AccumulatorTable) function;
     }
 
-    public void beginBlock() {
+    /** Replaces the function if values or frames have outgrown it. It precedes each block. */
+    public void updateFunction() {
         if (!function.isApplicable() || (readBalance > 0 && function.hasOwnRecords() && function.tracksAnyKey())) {
-            function.releaseFields();
+            FrameFunction previous = function;
             function = functionFactory.get();
+            function.importSums(previous);
+            previous.releaseFields();
+        }
+    }
+
+    /**
+     * Writes the size and the sum of each key's last bounded frame. They follow from the history, but only by reading all of it.
+     *
+     * <pre>
+     * | for each key: size of a RANGE frame, or 0 | for each key: count of the sum, or -1 | its high and low word, if any |
+     * </pre>
+     */
+    public void writeLastFrames(ByteWriter target, KeyChanges changes) {
+        RangeFrameSizes range = bounds.getRange();
+        for (int keyId : changes.keyIds()) {
+            target.writeVarint(range == null ? 0 : range.getLastSize(keyId));
+        }
+        for (int keyId : changes.keyIds()) {
+            FrameSum sum = function.exportSum(keyId);
+            target.writeVarint(sum == null ? -1 : sum.count());
+            if (sum != null) {
+                target.writeVarint(sum.high());
+                target.writeVarint(sum.low());
+            }
+        }
+    }
+
+    /** Follows the restore of the rows and the bounds of the history. */
+    public void readLastFrames(ByteReader source, KeyChanges changes) {
+        RangeFrameSizes range = bounds.getRange();
+        for (int i = 0; i < changes.size(); i++) {
+            int size = source.readVarintAsInt();
+            if (range != null && changes.isSelected(i)) {
+                range.setLastSize(changes.keyIds()[i], size);
+            }
+        }
+        updateFunction();
+        for (int i = 0; i < changes.size(); i++) {
+            int count = source.readVarintAsInt();
+            FrameSum sum = count < 0 ? null : new FrameSum(count, source.readVarint(), source.readVarint());
+            if (changes.isSelected(i) && sum != null) {
+                function.importSum(changes.keyIds()[i], sum);
+            } else if (changes.isSelected(i)) {
+                function.removeKey(changes.keyIds()[i]);
+            }
         }
     }
 

@@ -8,9 +8,11 @@ import io.bullpen.runtime.over.frame.ExtremeFrame;
 import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
+import io.bullpen.runtime.over.sum.FrameSum;
 import io.bullpen.runtime.over.sum.SumFormat;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An algorithm for one call. It may keep state for a key, which it then <em>tracks</em>. It must see every run of a tracked
@@ -78,6 +80,25 @@ abstract class FrameFunction {
 
     long getRetainedBytes() {
         return 0;
+    }
+
+    /** Returns the state of a key if it is a sum of integers, which is cheaper to keep than to compute again. */
+    @Nullable
+    FrameSum exportSum(int keyId) {
+        return null;
+    }
+
+    /** Tracks a key from a sum of its last frame, if this function can use one. */
+    void importSum(int keyId, FrameSum sum) {}
+
+    /** Takes over the sums of a function for the same call. */
+    final void importSums(FrameFunction previous) {
+        previous.trackedKeys.stream().forEach(keyId -> {
+            FrameSum sum = previous.exportSum(keyId);
+            if (sum != null) {
+                importSum(keyId, sum);
+            }
+        });
     }
 
     final boolean tracksAnyKey() {

@@ -13,6 +13,7 @@ import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.history.ArgumentValues;
 import io.bullpen.runtime.over.key.KeyRecords;
+import io.bullpen.runtime.over.sum.FrameSum;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -94,6 +95,25 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         if (tracksKey(keyId)) {
             super.removeKey(keyId);
             records.setField(keyId, digitFields[0], 0);
+        }
+    }
+
+    @Override
+    @Nullable
+    FrameSum exportSum(int keyId) {
+        return tracksKey(keyId)
+                ? format.joinDigits(
+                        records.getField(keyId, digitFields[0]) ^ Long.MIN_VALUE,
+                        records.getField(keyId, digitFields[digitFields.length - 1]) ^ Long.MIN_VALUE)
+                : null;
+    }
+
+    @Override
+    void importSum(int keyId, FrameSum sum) {
+        trackKey(keyId);
+        records.reserveKeys(keyId + 1);
+        for (int digit = 0; digit < digitFields.length; digit++) {
+            records.setField(keyId, digitFields[digit], format.extractDigit(sum, digit) ^ Long.MIN_VALUE);
         }
     }
 

@@ -7,7 +7,9 @@ import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.StateLog;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +34,14 @@ final class ChunkLog {
     private final StateLog log;
     private final ChunkCodec codec = new ChunkCodec();
     private final ByteWriter encoded = new ByteWriter();
+    private final BitSet relocatedKeys = new BitSet();
     private byte[] bytes = {};
 
     /** By key ID. An unused location is 0. */
     private long[] @Nullable [] directories = {};
 
     private long directoryBytes;
+    private long writtenAddress;
     private int inspectedKeyId;
     private int inspectedIndex;
 
@@ -55,18 +59,52 @@ final class ChunkLog {
         if (values.isWide()) {
             codec.writeWords(encoded, values.getLeadingWords());
         }
-        long[] directory = getDirectory(keyId);
-        if (chunkCount == directory.length) {
-            directory = resizeDirectory(keyId, Math.max(2, 2 * chunkCount), number, chunkCount);
-        }
-        directory[number & (directory.length - 1)] = appendBytes(encoded.getArray(), encoded.getLength());
+        addLocation(keyId, number, chunkCount, appendBytes(encoded.getArray(), encoded.getLength()));
         relocateOldChunks();
+    }
+
+    /** Is {@link #appendChunk} for a chunk that is in {@code source}, which may be this object's log. */
+    void attachChunk(int keyId, int number, int chunkCount, StateLog source, long location) {
+        if (source.equals(log)) {
+            addLocation(keyId, number, chunkCount, location);
+        } else {
+            int length = readBytes(source, location);
+            addLocation(keyId, number, chunkCount, appendBytes(bytes, length));
+        }
+    }
+
+    /** Returns the keys of which a chunk has moved since {@link #markWritten}. */
+    BitSet getRelocatedKeys() {
+        return relocatedKeys;
+    }
+
+    /** Replaces {@code target} by the last locations of a key, which include all that are new since {@link #markWritten}. */
+    void listNewLocations(int keyId, int endNumber, int chunkCount, boolean listsAll, LongList target) {
+        long[] directory = getDirectory(keyId);
+        int count = listsAll ? chunkCount : 0;
+        while (count < chunkCount
+                && getAddress(directory[(endNumber - count - 1) & (directory.length - 1)]) >= writtenAddress) {
+            count++;
+        }
+        target.clear();
+        for (; count > 0; count--) {
+            target.add(directory[(endNumber - count) & (directory.length - 1)]);
+        }
+    }
+
+    void markWritten() {
+        writtenAddress = log.getEndAddress();
+        relocatedKeys.clear();
+    }
+
+    static void discardChunk(StateLog log, long location) {
+        log.discardBytes(getAddress(location), getLength(location));
     }
 
     /** Overwrites the first {@link ChunkCodec#CHUNK_ROWS} of {@code target}, which is wide if any chunk is. */
     void readChunk(int keyId, int number, ValueArray target) {
         long[] directory = getDirectory(keyId);
-        int length = readBytes(directory[number & (directory.length - 1)]);
+        int length = readBytes(log, directory[number & (directory.length - 1)]);
         ByteReader source = new ByteReader(new ByteSlice(bytes, 0, length));
         long[] words = target.getWords();
         codec.readWords(source, words);
@@ -85,7 +123,7 @@ final class ChunkLog {
         for (int distance = chunkCount; distance > keptCount; distance--) {
             int index = (endNumber - distance) & (directory.length - 1);
             frontAddress = Math.max(frontAddress, getAddress(directory[index]));
-            log.discardBytes(getAddress(directory[index]), getLength(directory[index]));
+            discardChunk(log, directory[index]);
             directory[index] = 0;
         }
         if (keptCount <= directory.length / 4) {
@@ -100,21 +138,25 @@ final class ChunkLog {
         }
     }
 
-    long getLogBytes() {
-        return log.getLiveBytes();
+    StateLog getLog() {
+        return log;
     }
 
     long getDirectoryBytes() {
         return directoryBytes + (long) directories.length * Integer.BYTES;
     }
 
-    void closeLog() {
-        log.close();
-    }
-
     private long[] getDirectory(int keyId) {
         long[] directory = keyId < directories.length ? directories[keyId] : null;
         return directory != null ? directory : LongArrays.EMPTY_ARRAY;
+    }
+
+    private void addLocation(int keyId, int number, int chunkCount, long location) {
+        long[] directory = getDirectory(keyId);
+        if (chunkCount == directory.length) {
+            directory = resizeDirectory(keyId, Math.max(2, 2 * chunkCount), number, chunkCount);
+        }
+        directory[number & (directory.length - 1)] = location;
     }
 
     private long[] resizeDirectory(int keyId, int length, int endNumber, int chunkCount) {
@@ -141,9 +183,10 @@ final class ChunkLog {
             }
             long location = directory[inspectedIndex];
             if (location != 0 && getAddress(location) < minAddress) {
-                int length = readBytes(location);
+                int length = readBytes(log, location);
                 directory[inspectedIndex] = appendBytes(bytes, length);
-                log.discardBytes(getAddress(location), length);
+                discardChunk(log, location);
+                relocatedKeys.set(inspectedKeyId);
             }
         }
     }
@@ -153,10 +196,10 @@ final class ChunkLog {
     }
 
     /** Copies a chunk to {@code bytes}, and returns its length. */
-    private int readBytes(long location) {
+    private int readBytes(StateLog source, long location) {
         int length = getLength(location);
         bytes = ByteArrays.grow(bytes, length + ChunkCodec.PADDING_BYTES, 0);
-        log.readBytes(getAddress(location), bytes, 0, length);
+        source.readBytes(getAddress(location), bytes, 0, length);
         return length;
     }
 

@@ -45,10 +45,15 @@ public final class HistoryCodec {
     }
 
     public void writeRows(ByteWriter target, KeyChanges changes) {
+        writeRows(target, changes, /* omitsSealedRows= */ false);
+    }
+
+    /** If {@code omitsSealedRows}, it writes as if only the rings were retained, and {@link StoredChunks} has the others. */
+    public void writeRows(ByteWriter target, KeyChanges changes, boolean omitsSealedRows) {
         target.writeByte(argument.hasValues() ? 1 : 0);
         int next = 0;
         while (next < changes.size()) {
-            next = writeChunk(target, changes, next);
+            next = writeChunk(target, changes, next, omitsSealedRows);
         }
     }
 
@@ -68,14 +73,15 @@ public final class HistoryCodec {
     }
 
     /** Writes the chunk that starts at the index {@code first} of {@code changes}, and returns the index after it. */
-    private int writeChunk(ByteWriter target, KeyChanges changes, int first) {
+    private int writeChunk(ByteWriter target, KeyChanges changes, int first, boolean omitsSealedRows) {
         KeyRuns runs = runBuffer.get();
         runs.reset(CHUNK_ROWS);
         int next = first;
         for (; next < changes.size() && runs.getRowCount() < CHUNK_ROWS; next++) {
-            int size = history.getSize(changes.keyIds()[next]);
+            int keyId = changes.keyIds()[next];
+            int size = omitsSealedRows ? history.countUnsealedRows(keyId) : history.getSize(keyId);
             target.writeVarint(size);
-            runs.addRun(changes.keyIds()[next], changes.countNewRows(next, size));
+            runs.addRun(keyId, changes.countNewRows(next, size));
         }
         if (argument.hasValues()) {
             history.loadLastValues(runs, loadRings(runs), valueBuffer.get());
@@ -104,6 +110,10 @@ public final class HistoryCodec {
                 int newRowCount = changes.countNewRows(next, sizes[next]);
                 runs.addRun(changes.keyIds()[next], changes.isSelected(next) ? newRowCount : 0);
                 rowCount += newRowCount;
+                // Trimming first keeps the append from sealing rows that the writer has discarded or sealed itself.
+                if (changes.isSelected(next) && !(keepsEarlierRows && changes.appendedCounts()[next] == sizes[next])) {
+                    history.trimKey(changes.keyIds()[next], sizes[next] - newRowCount);
+                }
             }
             if (hasValues) {
                 VectorCodec.readRows(source, chunkBuffer.get(), rowCount);
@@ -111,11 +121,6 @@ public final class HistoryCodec {
                 appendValues(runs, selectsAll ? chunkBuffer.get() : gatherSelectedRows(changes, sizes, first, next));
             } else {
                 history.appendRuns(runs, loadRings(runs), valueBuffer.get(), null);
-            }
-            for (int i = first; i < next; i++) {
-                if (changes.isSelected(i) && !(keepsEarlierRows && changes.appendedCounts()[i] == sizes[i])) {
-                    history.trimKey(changes.keyIds()[i], sizes[i]);
-                }
             }
         }
     }

@@ -7,12 +7,15 @@ import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.key.KeyRecords;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.state.StateLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +76,13 @@ public final class RowHistory {
     }
 
     public int getSize(int keyId) {
+        return countUnsealedRows(keyId) + (sealedRows == null ? 0 : sealedRows.getRowCount(keyId));
+    }
+
+    /** Is {@link #getSize} without the sealed rows. */
+    int countUnsealedRows(int keyId) {
         long word = records.getField(keyId, field);
-        return hasValues ? Ring.getSize(word) + (sealedRows == null ? 0 : sealedRows.getRowCount(keyId)) : (int) word;
+        return hasValues ? Ring.getSize(word) : (int) word;
     }
 
     public boolean isWide() {
@@ -99,13 +107,19 @@ public final class RowHistory {
 
     /** Prepares to append {@code count} values. Afterwards they are wide exactly if this history is. */
     void admitValues(ValueArray values, int count, ValueBounds valueBounds) {
+        admitBounds(valueBounds);
+        if (isWide()) {
+            values.widenValues(count);
+        }
+    }
+
+    void admitBounds(ValueBounds valueBounds) {
         bounds = bounds.uniteWith(valueBounds);
-        if (values.isWide() && !isWide()) {
+        if (bounds.highWordBits() >= 0 && !isWide()) {
             store.addHighWords();
         }
         store.getLanes()[0].reserveRange(valueBounds.minWord(), valueBounds.maxWord());
         if (isWide()) {
-            values.widenValues(count);
             long maxHighWord = Long.MAX_VALUE >>> (Long.SIZE - 1 - Math.max(bounds.highWordBits(), 1));
             store.getLanes()[1].reserveRange(-maxHighWord, maxHighWord);
         }
@@ -223,7 +237,7 @@ public final class RowHistory {
     /** Replaces {@code target} by as many of the last values of each key of {@code runs} as its run has rows. */
     void loadLastValues(KeyRuns runs, RingList list, ValueArray target) {
         target.reset(runs.getRowCount(), isWide());
-        if (runs.areLong() || (sealedRows != null && sealedRows.getLogBytes() > 0)) {
+        if (runs.areLong() || exceedsRings(runs, list)) {
             RunCursor cursor = createCursor(runs, list, target, null);
             for (int run = 0; run < runs.getCount(); run++) {
                 cursor.seekRun(run);
@@ -291,8 +305,47 @@ public final class RowHistory {
         return store.getRetainedBytes() + (sealedRows == null ? 0 : sealedRows.getDirectoryBytes());
     }
 
+    /** Returns null until a row has been sealed. */
+    public @Nullable StateLog getLog() {
+        return sealedRows == null ? null : sealedRows.getLog();
+    }
+
     public long getLogBytes() {
-        return sealedRows == null ? 0 : sealedRows.getLogBytes();
+        StateLog log = getLog();
+        return log == null ? 0 : log.getLiveBytes();
+    }
+
+    boolean sealsRows() {
+        return sealedRows != null;
+    }
+
+    SealedRows getSealedRows() {
+        return Objects.requireNonNull(sealedRows);
+    }
+
+    /** Is {@link SealedRows#attachChunks}, and keeps the key's present rows after those. */
+    void prependChunks(int keyId, int rowCount, StateLog source, LongList locations) {
+        if (getSealedRows().getRowCount(keyId) == 0) {
+            getSealedRows().attachChunks(keyId, rowCount, source, locations);
+            return;
+        }
+        // The writer's ring was longer than this one, so its restored rows have been sealed in part.
+        KeyRuns run = new KeyRuns();
+        run.reset(1);
+        run.addRun(keyId, getSize(keyId));
+        RingList list = new RingList();
+        ValueArray values = new ValueArray();
+        loadRings(run, list);
+        loadLastValues(run, list, values);
+        trimKey(keyId, 0);
+        getSealedRows().attachChunks(keyId, rowCount, source, locations);
+        loadRings(run, list);
+        appendRuns(run, list, values, null);
+    }
+
+    private boolean exceedsRings(KeyRuns runs, RingList list) {
+        return sealedRows != null
+                && IntStream.range(0, runs.getCount()).anyMatch(run -> runs.getLength(run) > list.ringSizes[run]);
     }
 
     private int findReader(@Nullable Object frame) {

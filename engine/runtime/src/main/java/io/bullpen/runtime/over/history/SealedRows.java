@@ -3,12 +3,18 @@ package io.bullpen.runtime.over.history;
 import static io.bullpen.runtime.over.history.ChunkCodec.CHUNK_ROWS;
 
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.key.KeyChanges;
 import io.bullpen.runtime.over.key.KeyRecords;
 import io.bullpen.runtime.over.key.OperatorKeys;
+import io.bullpen.state.StateLog;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +45,11 @@ final class SealedRows {
 
     private int sharedKeyId = -1;
     private int sharedNumber;
+
+    @FunctionalInterface
+    interface KeyVisitor {
+        void visitKey(int keyId, int endNumber, int rowCount, LongList newLocations);
+    }
 
     /** {@code store} must reserve {@link ChunkCodec#CHUNK_ROWS} words. */
     SealedRows(OperatorKeys keys, RingStore store) {
@@ -96,6 +107,45 @@ final class SealedRows {
         setCounts(keyId, getEndNumber(keyId) + 1, Math.addExact(rowCount, CHUNK_ROWS));
     }
 
+    /** Becomes an owner of {@code log} and returns true, unless there is a log already. */
+    boolean tryAdoptLog(StateLog log) {
+        if (chunks != null) {
+            return false;
+        }
+        chunks = new ChunkLog(log.retain());
+        return true;
+    }
+
+    /** Gives a key without sealed rows the last {@code rowCount} of the chunks at {@code locations} of {@code source}. */
+    void attachChunks(int keyId, int rowCount, StateLog source, LongList locations) {
+        for (int i = 0; i < locations.size(); i++) {
+            Objects.requireNonNull(chunks).attachChunk(keyId, getEndNumber(keyId) + i, i, source, locations.getLong(i));
+        }
+        setCounts(keyId, getEndNumber(keyId) + locations.size(), rowCount);
+    }
+
+    /** Visits the keys whose sealed rows may differ from those at the previous call, or all if {@code changes} are complete. */
+    void visitChangedKeys(KeyChanges changes, KeyVisitor visitor) {
+        ChunkLog log = Objects.requireNonNull(chunks);
+        BitSet relocatedKeys = log.getRelocatedKeys();
+        BitSet visitedKeys = (BitSet) relocatedKeys.clone();
+        Arrays.stream(changes.keyIds())
+                .filter(keyId -> records.getField(keyId, field) != 0)
+                .forEach(visitedKeys::set);
+        LongList locations = new LongArrayList();
+        visitedKeys.stream().forEach(keyId -> {
+            int rowCount = getRowCount(keyId);
+            log.listNewLocations(
+                    keyId,
+                    getEndNumber(keyId),
+                    Math.ceilDiv(rowCount, CHUNK_ROWS),
+                    changes.complete() || relocatedKeys.get(keyId),
+                    locations);
+            visitor.visitKey(keyId, getEndNumber(keyId), rowCount, locations);
+        });
+        log.markWritten();
+    }
+
     /** Discards all but the last {@code keptCount} rows of a key. */
     void trimKey(int keyId, int keptCount) {
         int rowCount = getRowCount(keyId);
@@ -113,8 +163,9 @@ final class SealedRows {
         }
     }
 
-    long getLogBytes() {
-        return chunks == null ? 0 : chunks.getLogBytes();
+    @Nullable
+    StateLog getLog() {
+        return chunks == null ? null : chunks.getLog();
     }
 
     long getDirectoryBytes() {
@@ -128,7 +179,7 @@ final class SealedRows {
 
     void closeLog() {
         if (chunks != null) {
-            chunks.closeLog();
+            chunks.getLog().close();
             chunks = null;
         }
     }

@@ -23,4 +23,14 @@ record CountFormat() implements SumFormat {
     public void writeResults(SumDigits sums, int count, Vector target) {
         System.arraycopy(sums.getLane(0), 0, target.getWords(), 0, count);
     }
+
+    @Override
+    public FrameSum joinDigits(long lower, long upper) {
+        return new FrameSum((int) lower, 0, 0);
+    }
+
+    @Override
+    public long extractDigit(FrameSum sum, int index) {
+        return sum.count();
+    }
 }

@@ -63,6 +63,16 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         }
     }
 
+    /** Returns the sum with the digits {@code lower} and {@code upper}, or null unless it is one of integers. */
+    default @Nullable FrameSum joinDigits(long lower, long upper) {
+        return null;
+    }
+
+    /** Returns the digit of {@code sum} at {@code index}. It is the inverse of {@link #joinDigits}. */
+    default long extractDigit(FrameSum sum, int index) {
+        throw new UnsupportedOperationException(this + " holds no integers");
+    }
+
     /** Writes the exact result of each of the first {@code count} of {@code sums} to {@code target}, which is empty. */
     void writeResults(SumDigits sums, int count, Vector target);
 

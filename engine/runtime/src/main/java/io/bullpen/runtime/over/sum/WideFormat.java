@@ -39,20 +39,33 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
         }
     }
 
+    /** The lower digit is negative if values have left a frame whose digits came from {@link #extractDigit}. */
+    @Override
+    public FrameSum joinDigits(long lower, long upper) {
+        int lowerBits = SumFormat.countLowerBits(countBits);
+        long lowerSum = lower >> countBits;
+        long low = (upper << lowerBits) + lowerSum;
+        long carry = Long.compareUnsigned(low, lowerSum) < 0 ? 1 : 0;
+        return new FrameSum(
+                Counts.getCount(lower, countBits), (upper >> (Long.SIZE - lowerBits)) + (lowerSum >> 63) + carry, low);
+    }
+
+    @Override
+    public long extractDigit(FrameSum sum, int index) {
+        int lowerBits = SumFormat.countLowerBits(countBits);
+        return index == 0
+                ? ((sum.low() & ((1L << lowerBits) - 1)) << countBits) | sum.count()
+                : (sum.high() << (Long.SIZE - lowerBits)) | (sum.low() >>> lowerBits);
+    }
+
     @Override
     public void writeResults(SumDigits sums, int count, Vector target) {
-        int lowerBits = SumFormat.countLowerBits(countBits);
         long[] lower = sums.getLane(0);
         long[] upper = sums.getLane(1);
         for (int row = 0; row < count; row++) {
-            long valueCount = Counts.getCount(lower[row], countBits);
-
-            long lowerSum = lower[row] >> countBits;
-            long low = (upper[row] << lowerBits) + lowerSum;
-            long carry = Long.compareUnsigned(low, lowerSum) < 0 ? 1 : 0;
-            long high = (upper[row] >> (Long.SIZE - lowerBits)) + carry;
+            FrameSum sum = joinDigits(lower[row], upper[row]);
             AggregateResults.writeIntegerQuotient(
-                    0, high, low, scale, average ? valueCount : Math.min(valueCount, 1), target, row);
+                    0, sum.high(), sum.low(), scale, average ? sum.count() : Math.min(sum.count(), 1), target, row);
         }
     }
 

@@ -40,6 +40,16 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
+    public FrameSum joinDigits(long lower, long upper) {
+        return new FrameSum(Counts.getCount(lower, countBits), lower >> 63, lower >> countBits);
+    }
+
+    @Override
+    public long extractDigit(FrameSum sum, int index) {
+        return (sum.low() << countBits) | sum.count();
+    }
+
+    @Override
     public void writeResults(SumDigits sums, int count, Vector target) {
         long[] digits = sums.getLane(0);
         if (average) {
