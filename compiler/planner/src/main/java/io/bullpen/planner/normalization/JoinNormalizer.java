@@ -190,7 +190,8 @@ final class JoinNormalizer {
                 range,
                 condition,
                 join.outer() || range.asOf(),
-                placement);
+                placement,
+                List.of());
         var provided = new StreamProperties(
                 placement,
                 tieBreakers.isEmpty()

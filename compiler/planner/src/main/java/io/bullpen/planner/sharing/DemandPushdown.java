@@ -99,7 +99,8 @@ public final class DemandPushdown {
     }
 
     static List<PhysicalNode> insertFilters(List<PhysicalNode> nodes) {
-        return new DemandPushdown(nodes).enforceDemands(nodes);
+        DemandPushdown pushdown = new DemandPushdown(nodes);
+        return JoinDemands.addDemands(pushdown.enforceDemands(nodes), pushdown.aggregateColumns);
     }
 
     /** Returns true if node {@code nodeId} receives, in plan {@code wide}, every key that it needs in plan {@code narrow}. */

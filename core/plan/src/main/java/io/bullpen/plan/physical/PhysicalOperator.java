@@ -241,6 +241,7 @@ public sealed interface PhysicalOperator {
      * {@link MergeOrder} of {@code keys} in both inputs, and emits each key's results together and in order.
      *
      * @param keys the columns that both inputs supply
+     * @param demands unless it is empty, a result may be omitted if each of these is FALSE or NULL for it
      */
     record Join(
             List<List<NamedExpression>> inputColumns,
@@ -248,7 +249,8 @@ public sealed interface PhysicalOperator {
             JoinRange range,
             Expression condition,
             boolean outer,
-            Routing placement)
+            Routing placement,
+            List<Expression> demands)
             implements Combining, Stateful {
         public static final ColumnReference LEFT_TIME = new ColumnReference("$left_time", TIME.type());
 
@@ -260,7 +262,11 @@ public sealed interface PhysicalOperator {
 
         @Override
         public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
-            return new Join(newInputColumns, keys, range, condition, outer, placement);
+            return new Join(newInputColumns, keys, range, condition, outer, placement, demands);
+        }
+
+        public Join withDemands(List<Expression> newDemands) {
+            return new Join(inputColumns, keys, range, condition, outer, placement, newDemands);
         }
 
         @Override

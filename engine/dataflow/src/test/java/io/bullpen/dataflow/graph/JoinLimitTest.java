@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.Position;
@@ -17,27 +18,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinLimitTest {
     @Test
-    void failsTheQueriesOfAJoinWhoseStepWouldNotEnd() throws IOException {
+    void failsTheQueriesOfAJoinWhoseStepWouldNotEnd() {
+        assertThatThrownBy(() -> runSelfJoin("FALSE"))
+                .hasMessageContaining("equate more columns")
+                .isInstanceOfSatisfying(
+                        OperatorException.class,
+                        failure -> assertThat(failure.getQueryIds()).containsExactly(7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "l.quantity = 2",
+                "r.quantity = 2 OR l.quantity = 3",
+                "l.trade_id > r.trade_id + 19990",
+                "ABS(l.trade_id * 1.0 - r.trade_id) >= 19990",
+                "l.trade_id BETWEEN r.trade_id + 19990 AND r.trade_id + 19991 AND 1 / l.quantity > 0"
+            })
+    void staysBelowTheLimitIfTheConditionKeepsFewPairs(String condition) {
+        assertThatNoException().isThrownBy(() -> runSelfJoin(condition));
+    }
+
+    /** Runs one step in which 400 million pairs are within the interval. */
+    private static void runSelfJoin(String condition) throws IOException {
         Random random = new Random(1);
         GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 20_000);
         LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of("""
                 SELECT 1 FROM trades l JOIN trades r
-                ON r.trade_time BETWEEN l.trade_time - INTERVAL '1' HOUR AND l.trade_time + INTERVAL '1' HOUR WHERE FALSE
-                """), workload.listTables());
+                ON r.trade_time BETWEEN l.trade_time - INTERVAL '1' HOUR AND l.trade_time + INTERVAL '1' HOUR WHERE %s
+                """.formatted(condition)), workload.listTables());
         var query = new StandingQuery(7, "pairs", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.AVRO, 1);
         TaskGraph graph = OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), 0, 1);
         BoxedSource source = BoxedSource.createWithRows(workload, random);
         Step step = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
-        assertThatThrownBy(() -> graph.runStage(
-                        1, step, graph.runSourceStage(step, source).messages()))
-                .hasMessageContaining("equate more columns")
-                .isInstanceOfSatisfying(
-                        OperatorException.class,
-                        failure -> assertThat(failure.getQueryIds()).containsExactly(7));
+        graph.runStage(1, step, graph.runSourceStage(step, source).messages());
     }
 }

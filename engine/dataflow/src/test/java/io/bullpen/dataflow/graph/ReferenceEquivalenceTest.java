@@ -111,6 +111,15 @@ class ReferenceEquivalenceTest {
                 .checkEngineOutput();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void omitsOnlyThePairsThatNoQueryNeeds(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        GraphWorkload workload =
+                new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/selective-joins.sql"), 800);
+        new GraphScenario(workload.withSecondStream(random), random).checkEngineOutput();
+    }
+
     @Test
     void reportsTheOverflowOfACastInsideAComparison() throws IOException {
         checkTradeQueries(Path.of("src/test/resources/narrowing-casts.sql"), 0, 3000);

@@ -24,10 +24,13 @@ import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.NamedSections;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link Join} on the batches of both inputs, which it tells apart by {@link Join#INPUT_INDEX}. It stores the rows of a
@@ -57,6 +60,12 @@ public final class JoinOperator implements StatefulOperator {
 
     private final PendingKeys pendingKeys = new PendingKeys();
 
+    // These two are null unless the demands exclude some pairs.
+    private final @Nullable MatchIndex leftIndex;
+    private final @Nullable MatchIndex rightIndex;
+
+    private final IntArrayList matches = new IntArrayList();
+    private final LongArrayList peerPairs = new LongArrayList();
     private int[] keyIds = {};
     private boolean holdsRows;
 
@@ -80,6 +89,18 @@ public final class JoinOperator implements StatefulOperator {
         leftColumns = new BoundColumns(left.getColumns(), input);
         rightColumns = new BoundColumns(right.getColumns(), input);
         output = new JoinOutput(plan, keyTable, left, right, input.getPool(), downstream);
+        PairDemands demands = new PairDemands(plan);
+        if (demands.excludesPairs()) {
+            var leftSummaries = new RowSummaries(demands.getSide(0), left, plan.keys(), keyTable, input.getPool());
+            var rightSummaries = new RowSummaries(demands.getSide(1), right, plan.keys(), keyTable, input.getPool());
+            left.attachSummaries(leftSummaries);
+            right.attachSummaries(rightSummaries);
+            leftIndex = new MatchIndex(demands, /* probesAreLeft= */ false, left, leftSummaries, rightSummaries);
+            rightIndex = new MatchIndex(demands, /* probesAreLeft= */ true, right, rightSummaries, leftSummaries);
+        } else {
+            leftIndex = null;
+            rightIndex = null;
+        }
     }
 
     @Override
@@ -121,6 +142,7 @@ public final class JoinOperator implements StatefulOperator {
     @Override
     public void finishStep(Step step) {
         long endNanos = step.end().timeNanos();
+        listIndexes().forEach(MatchIndex::beginProbes);
         pendingKeys.visitDueKeys(endNanos, keyId -> plan.outer() ? joinLeftRows(keyId, endNanos) : joinNewRows(keyId));
         output.finishStep();
         finishedNanos = endNanos;
@@ -212,7 +234,12 @@ public final class JoinOperator implements StatefulOperator {
         return keyTable.getRetainedBytes()
                 + left.getRetainedBytes()
                 + right.getRetainedBytes()
-                + pendingKeys.getRetainedBytes();
+                + pendingKeys.getRetainedBytes()
+                + listIndexes().mapToLong(MatchIndex::getRetainedBytes).sum();
+    }
+
+    private Stream<MatchIndex> listIndexes() {
+        return Stream.of(leftIndex, rightIndex).filter(Objects::nonNull);
     }
 
     private static RowStore createStore(Join plan, int inputIndex) {
@@ -256,7 +283,9 @@ public final class JoinOperator implements StatefulOperator {
         left.removeRowsBefore(keyId, addSaturated(finishedNanos, -delayNanos));
         int row = left.getFirstRow(keyId);
         for (; row != NONE && left.getTime(row) < endLeftNanos; row = left.getNextRow(row)) {
-            output.finishLeftRow(keyId, row, addPairs(keyId, row, range.upperNanos()));
+            if (rightIndex == null || rightIndex.isDemanded(row)) {
+                output.finishLeftRow(keyId, row, addPairs(keyId, row, range.upperNanos()));
+            }
         }
         left.removeRowsBefore(keyId, endLeftNanos);
         return row == NONE ? NEVER : addSaturated(left.getTime(row), delayNanos);
@@ -286,8 +315,22 @@ public final class JoinOperator implements StatefulOperator {
 
     /** Pairs the right rows at {@code timeNanos}, which begin at {@code firstRightRow}, with the earlier left rows in range. */
     private void addEarlierLeftRows(int keyId, int firstRightRow, long timeNanos) {
-        left.removeRowsBefore(keyId, addSaturated(timeNanos, -range.getDelayNanos()));
+        long firstLeftNanos = addSaturated(timeNanos, -range.getDelayNanos());
         long lastLeftNanos = addSaturated(timeNanos, -Math.max(range.lowerNanos(), 1));
+        left.removeRowsBefore(keyId, firstLeftNanos);
+        if (leftIndex != null) {
+            peerPairs.clear();
+            for (int probe = firstRightRow;
+                    firstLeftNanos <= lastLeftNanos && right.isAtOrBefore(probe, timeNanos);
+                    probe = right.getNextRow(probe)) {
+                findMatches(leftIndex, keyId, probe, firstLeftNanos, lastLeftNanos);
+                for (int i = 0; i < matches.size(); i++) {
+                    peerPairs.add(((long) matches.getInt(i) << Integer.SIZE) | probe);
+                }
+            }
+            addPeerPairs(keyId);
+            return;
+        }
         for (int row = left.getFirstRow(keyId); left.isAtOrBefore(row, lastLeftNanos); row = left.getNextRow(row)) {
             for (int match = firstRightRow; right.isAtOrBefore(match, timeNanos); match = right.getNextRow(match)) {
                 output.addPair(keyId, row, match);
@@ -301,10 +344,30 @@ public final class JoinOperator implements StatefulOperator {
         long lastNanos = addSaturated(leftNanos, upperNanos);
         expireRightRows(keyId, leftNanos);
         int firstMatch = right.getFirstRow(keyId);
+        if (rightIndex != null && right.isAtOrBefore(firstMatch, lastNanos)) {
+            findMatches(rightIndex, keyId, leftRow, right.getTime(firstMatch), lastNanos);
+            for (int i = 0; i < matches.size(); i++) {
+                output.addPair(keyId, leftRow, matches.getInt(i));
+            }
+            return !matches.isEmpty();
+        }
         for (int match = firstMatch; right.isAtOrBefore(match, lastNanos); match = right.getNextRow(match)) {
             output.addPair(keyId, leftRow, match);
         }
         return right.isAtOrBefore(firstMatch, lastNanos);
+    }
+
+    private void findMatches(MatchIndex index, int keyId, int probe, long firstNanos, long lastNanos) {
+        matches.clear();
+        output.countPairs(index.listMatches(keyId, probe, firstNanos, lastNanos, matches));
+    }
+
+    /** The numbers of a key's rows ascend in event order, so sorting puts the pairs in the order of their left rows. */
+    private void addPeerPairs(int keyId) {
+        Arrays.sort(peerPairs.elements(), 0, peerPairs.size());
+        for (int i = 0; i < peerPairs.size(); i++) {
+            output.addPair(keyId, (int) (peerPairs.getLong(i) >> Integer.SIZE), (int) peerPairs.getLong(i));
+        }
     }
 
     /** Removes the right rows that no left row from {@code leftNanos} on can match. */
@@ -335,6 +398,7 @@ public final class JoinOperator implements StatefulOperator {
     private void compactRows(int[] retainedKeyIds) {
         left.compactRows(retainedKeyIds);
         right.compactRows(retainedKeyIds);
+        listIndexes().forEach(MatchIndex::discardTrees);
         if (retainedKeyIds.length < keyTable.size()) {
             keyTable.retainKeys(retainedKeyIds, retainedKeyIds.length);
             pendingKeys.clear();

@@ -94,19 +94,24 @@ final class JoinOutput {
         }
     }
 
-    void finishStep() {
-        emitBatch();
-        stepPairCount = 0;
-    }
-
-    private void emitBatch() {
-        stepPairCount += count;
+    /** Counts pairs against the limit of a step. Those that were only tested take time too. */
+    void countPairs(int pairCount) {
+        stepPairCount += pairCount;
         if (stepPairCount > MAX_STEP_PAIRS) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a join has more than %d pairs of rows in one step of one task; equate more columns, or shorten its interval"
                             .formatted(MAX_STEP_PAIRS));
         }
+    }
+
+    void finishStep() {
+        emitBatch();
+        stepPairCount = 0;
+    }
+
+    private void emitBatch() {
+        countPairs(count);
         if (count > 0 && conditionScope != null) {
             conditionScope.acceptBatch(count);
         }

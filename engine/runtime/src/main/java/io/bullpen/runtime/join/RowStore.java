@@ -42,6 +42,7 @@ final class RowStore {
     private int[] codes = {};
     private int[] nextRows = {};
     private int rowCount;
+    private @Nullable RowSummaries summaries;
 
     // These three are indexed by key ID.
     private int[] firstRows = {};
@@ -59,6 +60,11 @@ final class RowStore {
             vectors[index].ensureCapacity(1);
             interners[index] = columns.get(index).type().kind() == TypeKind.VARCHAR ? new StringInterner() : null;
         }
+    }
+
+    /** Keeps {@code rowSummaries} current. It precedes the first row. */
+    void attachSummaries(RowSummaries rowSummaries) {
+        summaries = rowSummaries;
     }
 
     List<ColumnReference> getColumns() {
@@ -133,6 +139,9 @@ final class RowStore {
                 linkRow(keyIds[i], rowCount + i);
             }
         }
+        if (summaries != null) {
+            summaries.appendRows(rowCount, keyIds, count);
+        }
         rowCount += count;
     }
 
@@ -174,6 +183,9 @@ final class RowStore {
         }
         for (int index = 0; index < vectors.length; index++) {
             compactColumn(index);
+        }
+        if (summaries != null) {
+            summaries.retainRows(listedRows.elements(), rowCount);
         }
     }
 
