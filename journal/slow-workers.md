@@ -47,6 +47,18 @@ One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The
 A takeover took 0.12 to 0.14 s from the decision. With default options, the dataflow then moved from 8 tasks to all 12 threads of the three healthy workers, which leaves no standby.
 Without a standby the 2 s are missed: 2.5 s pass until the worker is slow, and then the successor must restore and catch up. That needs the [shard map](shard-map.md).
 
+Eight other processes on the one core of an active worker (60 queries, 60,000 events/s) caused a takeover after 2 s, with a delay of at most 1.1 s. The worker became slow once it had the next standby, and was readmitted 12 s after they ended.
+One other process left it 75% of its speed, and changed nothing.
+
+`scripts/fault-test --workers 5 --replicas 2 --rate 5000 --kinds ...` on 8 cores kept every promise, once for each kind:
+
+| kind | longest stall, s | results within 2 s again after, s | generations |
+| --- | --- | --- | --- |
+| `throttle-worker` | 0.8 | 2.5 | 1 |
+| `throttle-standby-then-kill-worker` | 0.6 | always | 2 |
+| `throttle-broker` | 0.6 | always | 0 |
+| `slow-worker-link`, which begins after 10 s of measuring | 1.4 | 12.7 | 1 |
+
 ## The demand
 
 Two rules stop slowness from looking like a lack of cores. Samples are skipped while a worker of the copy is degraded or slow. And a backlog adds tasks only if some thread is 70% busy; the old rule, a mean of 30%, was met by tasks that
@@ -54,7 +66,7 @@ waited for Kafka or for each other most of the time.
 
 ## Not solved
 
-- A slow link between just two workers is not recognized, because only the leader measures round trips. A standby on it is replaced when it lags.
+- A slow link between just two workers causes a takeover, from the round trips of the peers' heartbeats. Neither worker is blamed, so without a standby nothing moves, and the next standby may get the same link.
 - Nothing can be done about a slow broker here. No worker is blamed for it.
 - The kernel of the test machine has no `netem`, so the fault test's slow links are bandwidth limits with a queue of 200 ms. A constant delay is tested only in the simulation.
 - A new leader knows no probations, and recognizes a slow worker again in 2.5 s.

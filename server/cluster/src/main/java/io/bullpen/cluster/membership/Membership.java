@@ -205,6 +205,15 @@ public final class Membership {
         return isLost(slot) || testMember(slot, member -> member.getDetector().isSuspected(assignedWorkerCount));
     }
 
+    /** Returns the longest round trip between two workers of {@code copy}, if it has a standby or is one. */
+    long findMaxRoundTripMillis(Generation copy) {
+        return copy.listWorkerIds().stream()
+                .flatMap(id -> Stream.ofNullable(members.get(id)))
+                .mapToLong(member -> member.getHeartbeat().peerRoundTripMillis())
+                .max()
+                .orElse(0);
+    }
+
     FailureReports findFailures(int dataflowId, int generation) {
         return new FailureReports(members, dataflowId, generation);
     }

@@ -8,6 +8,7 @@ import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.cluster.protocol.RoundTrips;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.Comparator;
@@ -80,14 +81,12 @@ final class StandbyPolicy {
         Stream<Generation> candidates = active.standbys().stream()
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
         if (!failed && !isSuspected.test(active)) {
-            return active.tasks().stream()
-                    .filter(membership::isDegraded)
+            return candidates
+                    .filter(standby -> getMonitor(standby).isCurrent() && !isImpaired(standby))
+                    .flatMap(
+                            standby -> explainDelay(active, standby).stream().map(reason -> Map.entry(standby, reason)))
                     .findFirst()
-                    .flatMap(degraded -> candidates
-                            .filter(standby -> getMonitor(standby).isCurrent() && !isImpaired(standby))
-                            .findFirst()
-                            .map(standby -> proposeTakeover(
-                                    dataflow, standby, "worker %s is slow".formatted(degraded.workerId()))));
+                    .map(faster -> proposeTakeover(dataflow, faster.getKey(), faster.getValue()));
         }
         if (failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
             return Optional.empty();
@@ -183,6 +182,17 @@ final class StandbyPolicy {
             return new DataflowChange.AddStandby(
                     SlotChanges.computeChanges(catalog.listAssignedSlots(), slots.get()), checkpoint);
         });
+    }
+
+    /** Returns why {@code active} is slower than a healthy {@code standby} would be, if it is. */
+    private Optional<String> explainDelay(Generation active, Generation standby) {
+        long extraMillis = membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby);
+        return active.tasks().stream()
+                .filter(membership::isDegraded)
+                .findFirst()
+                .map(slot -> "worker %s is slow".formatted(slot.workerId()))
+                .or(() -> Optional.of("a link between its workers adds %d ms".formatted(extraMillis))
+                        .filter(_ -> extraMillis > RoundTrips.MAX_EXTRA_MILLIS));
     }
 
     private boolean isImpaired(Generation copy) {

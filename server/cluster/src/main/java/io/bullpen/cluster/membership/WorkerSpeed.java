@@ -1,13 +1,11 @@
 package io.bullpen.cluster.membership;
 
 import io.bullpen.cluster.control.WorkerPerformance;
+import io.bullpen.cluster.protocol.RoundTrips;
 import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scheduler;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +35,6 @@ final class WorkerSpeed {
 
     private static final int MAX_LOSS_MILLIS = 450;
 
-    /** A step and its commit need about ten messages in sequence, so this much adds over half a second to every result. */
-    private static final int MAX_EXTRA_ROUND_TRIP_MILLIS = 100;
-
-    /** The fastest of these counts, because one reply can wait behind a large message. */
-    private static final int ROUND_TRIP_COUNT = 3;
-
     private static final int SLOW_DEGRADED_MILLIS = 2000;
 
     /** Limits what one sample adds, so that a single pause of any length does not make a worker slow. */
@@ -57,7 +49,7 @@ final class WorkerSpeed {
 
     private final Scheduler clock;
     private final List<CpuSample> pendingSamples = new ArrayList<>();
-    private final Deque<Long> roundTripsMillis = new ArrayDeque<>();
+    private final RoundTrips roundTrips = new RoundTrips();
     private CpuSample latest = CpuSample.EMPTY;
     private long latestMillis;
     private double averageSpeed;
@@ -92,15 +84,12 @@ final class WorkerSpeed {
 
     /** Returns true if another probe should follow at once, because this one may be the first of a slow link. */
     boolean addRoundTrip(long roundTripMillis) {
-        roundTripsMillis.addLast(roundTripMillis);
-        if (roundTripsMillis.size() > ROUND_TRIP_COUNT) {
-            roundTripsMillis.removeFirst();
-        }
-        return roundTripMillis > MAX_EXTRA_ROUND_TRIP_MILLIS && getRoundTripMillis() <= MAX_EXTRA_ROUND_TRIP_MILLIS;
+        roundTrips.addRoundTrip(roundTripMillis);
+        return roundTripMillis > RoundTrips.MAX_EXTRA_MILLIS && getRoundTripMillis() <= RoundTrips.MAX_EXTRA_MILLIS;
     }
 
     long getRoundTripMillis() {
-        return roundTripsMillis.size() < ROUND_TRIP_COUNT ? 0 : Collections.min(roundTripsMillis);
+        return roundTrips.getMillis();
     }
 
     /**
@@ -172,7 +161,7 @@ final class WorkerSpeed {
     }
 
     private boolean hasSlowLink() {
-        return extraRoundTripMillis > MAX_EXTRA_ROUND_TRIP_MILLIS;
+        return extraRoundTripMillis > RoundTrips.MAX_EXTRA_MILLIS;
     }
 
     private @Nullable String describeSlowness() {

@@ -23,6 +23,7 @@ public sealed interface NodeMessage {
      * @param connectedToLog true if a fetch of the catalog has succeeded recently
      * @param throttled true if the log answers, but a quota delays the fetches of the catalog
      * @param silentPeer true if the heartbeats of another worker have stopped arriving
+     * @param peerRoundTripMillis the longest round trip to a worker with which it shares a replicated copy
      * @param draining true if the worker wants to exit once it has no task
      * @param warming true until the worker has run the current plans on synthetic rows
      * @param cpu what the worker has received from its machine since its previous heartbeat
@@ -34,6 +35,7 @@ public sealed interface NodeMessage {
             boolean connectedToLog,
             boolean throttled,
             boolean silentPeer,
+            long peerRoundTripMillis,
             boolean draining,
             boolean warming,
             CpuSample cpu,
@@ -47,8 +49,14 @@ public sealed interface NodeMessage {
     /** Asks the leader for any transaction after {@code catalogVersion}; see {@link LeaderVerifier}. */
     record TransactionRequest(long catalogVersion) implements NodeMessage {}
 
-    /** Tells another worker of the same copy that the link from {@code address} works. */
-    record PeerHeartbeat(String address) implements NodeMessage {}
+    /**
+     * Tells another worker of the same copy that the link from {@code address} works.
+     *
+     * @param elapsedMillis the sender's monotonic clock
+     * @param echoMillis that value of the receiver's last heartbeat, plus the time since its arrival, or null without one
+     */
+    record PeerHeartbeat(
+            String address, long elapsedMillis, @Nullable Long echoMillis) implements NodeMessage {}
 
     /** Asks a task to hold until the catalog is newer than {@code catalogVersion}. */
     record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)

@@ -240,8 +240,8 @@ public final class Worker implements AutoCloseable {
             Optional.ofNullable(tasks.get(task)).ifPresent(Task::requestCheckpoint);
         } else if (message instanceof NodeMessage.HoldRequest request) {
             scope.execute(() -> onHoldRequest(request));
-        } else if (message instanceof NodeMessage.PeerHeartbeat(String address)) {
-            scope.execute(() -> peers.onHeartbeat(address));
+        } else if (message instanceof NodeMessage.PeerHeartbeat heartbeat) {
+            scope.execute(() -> peers.onHeartbeat(heartbeat));
         } else if (message instanceof NodeMessage.ActivityRequest request) {
             scope.execute(() -> reportActivity(request));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
@@ -380,6 +380,7 @@ public final class Worker implements AutoCloseable {
                             catalogLog.isConnected(),
                             catalogLog.isThrottled(),
                             peers.hasSilentPeer(heartbeatIntervalMillis),
+                            peers.findMaxRoundTripMillis(),
                             draining,
                             warmUps.isWarming(),
                             cpu,

@@ -34,6 +34,7 @@ abstract class MembershipFixture {
                 true,
                 false,
                 false,
+                0,
                 draining,
                 false,
                 CpuSample.EMPTY,

@@ -45,6 +45,7 @@ class NodeCodecFuzzTest {
                         true,
                         false,
                         false,
+                        0,
                         false,
                         false,
                         new CpuSample(6, 5, 4, 3, 2, 1),

@@ -70,6 +70,18 @@ class SlowWorkerTest extends ClusterFixture {
     }
 
     @Test
+    void takesOverOnceFromACopyWithOneSlowLink() {
+        startCopies("a", "b", "c", "d");
+        int standbyNumber = getGeneration().lastNumber();
+        cluster.getNetwork().delayLink("a", "b", 300, FOREVER_MILLIS);
+
+        assertThat(measureMaxDelayMillis(30_000)).isLessThan(2000);
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber);
+        assertThat(listSlowWorkers()).isEmpty();
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void doesNotGrowOntoAnIdleWorkerThatIsSlow() {
         startCopies("a", "b", "c", "d", "e");
         slowWorker("e", Cause.THROTTLED_PROCESS, FOREVER_MILLIS);
