@@ -124,6 +124,11 @@ public final class VectorRows {
         return Double.doubleToRawLongBits(value + 0.0);
     }
 
+    /** Converts between the bits of a double and a word that has the order of its value. */
+    public static long toOrderedWord(long bits) {
+        return bits ^ (bits >> 63 >>> 1);
+    }
+
     public static void setBoolean(Vector result, int row, boolean value) {
         result.getWords()[row] = value ? 1 : 0;
     }

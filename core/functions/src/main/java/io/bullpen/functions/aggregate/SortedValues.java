@@ -4,12 +4,20 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * A multiset that finds a value by its rank. It is a treap with a node per distinct value, so every operation takes
  * logarithmic time, and repeated values, such as prices, take no memory.
+ *
+ * <p>A pane adds many values before it reads any. So they are buffered until then, and are sorted and merged in bulk. An
+ * <em>entry</em> of such a merge is the first three words of a node.
  *
  * <pre>
  * stored: | for each distinct value: occurrence count: varint | value | 0: varint |
@@ -28,6 +36,13 @@ final class SortedValues extends AggregateState {
     private static final int NODE_WORDS = 6;
     private static final int NO_NODE = -1;
 
+    private static final int ENTRY_WORDS = 3;
+
+    /** A merge rebuilds the tree, so it needs at least one entry per this many nodes, and this many entries. */
+    private static final int MAX_NODES_PER_MERGED_ENTRY = 8;
+
+    private static final int MIN_BUFFER_LIMIT = 256;
+
     private final ArgumentDomain domain;
     private long[] words = LongArrays.EMPTY_ARRAY;
     private int usedWordCount;
@@ -36,51 +51,76 @@ final class SortedValues extends AggregateState {
     /** The first of the removed nodes, which are linked by their {@code LEFT}. */
     private int freeNode = NO_NODE;
 
-    private long size;
+    private long treeValueCount;
+
+    /** Values of one word that are not in the tree yet, as words that have their order. */
+    private long[] buffer = LongArrays.EMPTY_ARRAY;
+
+    private int bufferedCount;
+
+    /** Becomes false at the first read, because a frame reads after every row. */
+    private boolean buffering;
 
     SortedValues(StateContext context) {
         domain = context.domains().getFirst();
+        buffering = domain.getType().kind() != TypeKind.VARCHAR;
     }
 
     @Override
     public void addRow(ArgumentRow row) {
-        changeCount(row.high, row.low, 1);
+        if (!buffering || row.high != row.low >> 63 || treeValueCount < MAX_NODES_PER_MERGED_ENTRY) {
+            changeCount(row.high, row.low, 1);
+            return;
+        }
+        buffer = LongArrays.grow(buffer, bufferedCount + 1);
+        buffer[bufferedCount++] = convertOrder(row.low);
+        // The buffer takes at most about as much memory as the tree.
+        if (bufferedCount >= Math.max(MIN_BUFFER_LIMIT, usedWordCount)) {
+            flushBuffer();
+        }
     }
 
     @Override
     public void removeRow(ArgumentRow row) {
+        endBuffering();
         changeCount(row.high, row.low, -1);
     }
 
     @Override
     public void addState(AggregateState other) {
-        SortedValues source = (SortedValues) other;
-        addSubtree(source.words, source.root, 1);
+        addValuesOf((SortedValues) other, 1);
     }
 
     @Override
     public void subtractState(AggregateState other) {
-        SortedValues source = (SortedValues) other;
-        addSubtree(source.words, source.root, -1);
+        flushBuffer();
+        addValuesOf((SortedValues) other, -1);
     }
 
     @Override
     public void writeTo(ByteWriter target) {
-        writeSubtree(root, target);
+        flushBuffer();
+        LongArrayList entries = listEntries(1);
+        for (int entry = 0; entry < entries.size(); entry += ENTRY_WORDS) {
+            target.writeVarint(entries.getLong(entry + COUNT));
+            domain.writeValue(target, entries.getLong(entry + HIGH), entries.getLong(entry + LOW));
+        }
         target.writeVarint(0);
     }
 
     @Override
     public void addFrom(ByteReader source) {
+        var entries = new LongArrayList();
         for (long count = source.readVarint(); count > 0; count = source.readVarint()) {
             Vector value = domain.readValue(source);
-            changeCount(value.getHighWord(0), value.getWords()[0], count);
+            appendEntry(entries, value.getHighWord(0), value.getWords()[0], count);
         }
+        addEntries(entries);
     }
 
     @Override
     public long getRetainedBytes() {
-        return OBJECT_BYTES + (long) words.length * Long.BYTES;
+        return OBJECT_BYTES + ((long) words.length + buffer.length) * Long.BYTES;
     }
 
     SqlType getType() {
@@ -88,11 +128,12 @@ final class SortedValues extends AggregateState {
     }
 
     long size() {
-        return size;
+        return treeValueCount + bufferedCount;
     }
 
     /** Returns the node of the value that has {@code rank} values before it. */
     int findNode(long rank) {
+        endBuffering();
         int node = root;
         long remaining = rank;
         while (true) {
@@ -118,7 +159,7 @@ final class SortedValues extends AggregateState {
 
     private void changeCount(long high, long low, long change) {
         root = changeCount(root, high, low, change);
-        size += change;
+        treeValueCount += change;
     }
 
     /** Returns the new root of the subtree {@code node}. */
@@ -186,21 +227,122 @@ final class SortedValues extends AggregateState {
         return node;
     }
 
-    private void addSubtree(long[] source, int node, int sign) {
-        if (node != NO_NODE) {
-            addSubtree(source, (int) source[node + LEFT], sign);
-            changeCount(source[node + HIGH], source[node + LOW], sign * source[node + COUNT]);
-            addSubtree(source, (int) source[node + RIGHT], sign);
+    private void endBuffering() {
+        if (buffering) {
+            buffering = false;
+            flushBuffer();
         }
     }
 
-    private void writeSubtree(int node, ByteWriter target) {
-        if (node != NO_NODE) {
-            writeSubtree(getChild(node, LEFT), target);
-            target.writeVarint(words[node + COUNT]);
-            domain.writeValue(target, getHighWord(node), getLowWord(node));
-            writeSubtree(getChild(node, RIGHT), target);
+    private void flushBuffer() {
+        if (bufferedCount > 0) {
+            addEntries(sortBuffer(1));
+            buffer = LongArrays.EMPTY_ARRAY;
+            bufferedCount = 0;
         }
+    }
+
+    /** Sorts the buffer, and returns its entries with counts times {@code sign}. */
+    private LongArrayList sortBuffer(int sign) {
+        long[] values = buffer;
+        Arrays.sort(values, 0, bufferedCount);
+        var entries = new LongArrayList();
+        for (int start = 0, end = 1; end <= bufferedCount; end++) {
+            if (end == bufferedCount || values[end] != values[start]) {
+                appendEntry(entries, values[start] >> 63, convertOrder(values[start]), (long) sign * (end - start));
+                start = end;
+            }
+        }
+        return entries;
+    }
+
+    /** Converts the bits of a value to a word that has its order, or back. */
+    private long convertOrder(long word) {
+        return domain.getType().kind() == TypeKind.DOUBLE ? VectorRows.toOrderedWord(word) : word;
+    }
+
+    private void addValuesOf(SortedValues source, int sign) {
+        addEntries(source.listEntries(sign));
+        if (source.bufferedCount > 0) {
+            addEntries(source.sortBuffer(sign));
+        }
+    }
+
+    /** Returns the ascending entries of the tree, with counts times {@code sign}. */
+    private LongArrayList listEntries(int sign) {
+        var entries = new LongArrayList(usedWordCount / NODE_WORDS * ENTRY_WORDS);
+        appendSubtree(entries, root, sign);
+        return entries;
+    }
+
+    private void appendSubtree(LongArrayList entries, int node, int sign) {
+        if (node != NO_NODE) {
+            appendSubtree(entries, getChild(node, LEFT), sign);
+            appendEntry(entries, getHighWord(node), getLowWord(node), sign * words[node + COUNT]);
+            appendSubtree(entries, getChild(node, RIGHT), sign);
+        }
+    }
+
+    private static void appendEntry(LongArrayList entries, long high, long low, long count) {
+        entries.add(high);
+        entries.add(low);
+        entries.add(count);
+    }
+
+    /** Adds ascending entries of distinct values, whose counts may be negative. */
+    private void addEntries(LongArrayList entries) {
+        long[] added = entries.elements();
+        int entryCount = entries.size() / ENTRY_WORDS;
+        if (entryCount
+                >= Math.max(MAX_NODES_PER_MERGED_ENTRY, usedWordCount / NODE_WORDS / MAX_NODES_PER_MERGED_ENTRY)) {
+            mergeEntries(listEntries(1), entries);
+            return;
+        }
+        for (int entry = 0; entry < entries.size(); entry += ENTRY_WORDS) {
+            changeCount(added[entry + HIGH], added[entry + LOW], added[entry + COUNT]);
+        }
+    }
+
+    /** Replaces the tree by one of both lists. */
+    private void mergeEntries(LongArrayList leftEntries, LongArrayList rightEntries) {
+        long[] left = leftEntries.elements();
+        long[] right = rightEntries.elements();
+        usedWordCount = 0;
+        freeNode = NO_NODE;
+        for (int i = 0, j = 0; i < leftEntries.size() || j < rightEntries.size(); ) {
+            int order = i == leftEntries.size() || j == rightEntries.size()
+                    ? (i == leftEntries.size() ? 1 : -1)
+                    : domain.compareValues(left[i + HIGH], left[i + LOW], right[j + HIGH], right[j + LOW]);
+            long count = (order <= 0 ? left[i + COUNT] : 0) + (order >= 0 ? right[j + COUNT] : 0);
+            if (count != 0) {
+                createNode(
+                        order <= 0 ? left[i + HIGH] : right[j + HIGH],
+                        order <= 0 ? left[i + LOW] : right[j + LOW],
+                        count);
+            }
+            i += order <= 0 ? ENTRY_WORDS : 0;
+            j += order >= 0 ? ENTRY_WORDS : 0;
+        }
+        linkNodes();
+    }
+
+    /** Links all nodes, which ascend, in linear time. The stack holds the path from the root to the last node. */
+    private void linkNodes() {
+        var path = new IntArrayList();
+        treeValueCount = 0;
+        for (int node = 0; node < usedWordCount; node += NODE_WORDS) {
+            while (!path.isEmpty() && hasPriority(node, path.topInt())) {
+                int lower = path.popInt();
+                words[node + LEFT] = lower;
+                words[node + LEFT_COUNT] += words[lower + LEFT_COUNT] + words[lower + COUNT];
+            }
+            if (!path.isEmpty()) {
+                words[path.topInt() + RIGHT] = node;
+            }
+            path.push(node);
+            treeValueCount += words[node + COUNT];
+        }
+        root = path.isEmpty() ? NO_NODE : path.getInt(0);
     }
 
     private int getChild(int node, int side) {

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.expression;
 
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
@@ -40,7 +41,7 @@ final class ThresholdPredicate implements MaskPredicate {
         }
         Expression operand = call.arguments().getFirst();
         BigDecimal exactWord = constant instanceof Double value
-                ? BigDecimal.valueOf(TileColumn.toOrderedWord(Double.doubleToRawLongBits(value)))
+                ? BigDecimal.valueOf(VectorRows.toOrderedWord(Double.doubleToRawLongBits(value)))
                 : new BigDecimal(constant.toString())
                         .movePointRight(operand.type().scale());
         BigInteger lowestAbove = inequality.greater() == inequality.inclusive()

@@ -5,6 +5,7 @@ import static io.bullpen.runtime.MaskKernels.LONGS;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
@@ -138,7 +139,7 @@ public final class Limbs {
     }
 
     private static int getDoubleExponent(long orderedWord) {
-        return Math.getExponent(Double.longBitsToDouble(TileColumn.toOrderedWord(orderedWord)));
+        return Math.getExponent(Double.longBitsToDouble(VectorRows.toOrderedWord(orderedWord)));
     }
 
     /**

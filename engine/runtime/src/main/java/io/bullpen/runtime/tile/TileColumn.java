@@ -3,6 +3,7 @@ package io.bullpen.runtime.tile;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BufferPool;
@@ -45,11 +46,6 @@ public final class TileColumn {
 
     public static TileColumn shareIn(BatchScope scope, Expression expression) {
         return scope.share(List.of(TileColumn.class, expression), () -> new TileColumn(scope, expression));
-    }
-
-    /** Converts between the bits of a double and a word that has the order of its value. */
-    public static long toOrderedWord(long bits) {
-        return bits ^ (bits >> 63 >>> 1);
     }
 
     public Vector read() {
@@ -97,7 +93,7 @@ public final class TileColumn {
             }
         } else {
             for (int row = 0; row < rowCount; row++) {
-                ordered[row] = toOrderedWord(words[row]);
+                ordered[row] = VectorRows.toOrderedWord(words[row]);
             }
         }
         return ordered;

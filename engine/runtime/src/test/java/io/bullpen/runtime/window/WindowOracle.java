@@ -72,6 +72,12 @@ final class WindowOracle {
             case MAX -> values.stream().max(WindowOracle::compareValues).orElse(null);
             case FIRST_VALUE -> values.isEmpty() ? null : values.getFirst();
             case LAST_VALUE -> values.isEmpty() ? null : values.getLast();
+            case PERCENTILE_DISC ->
+                values.stream()
+                        .sorted(WindowOracle::compareValues)
+                        .skip(Math.max(0, (long) Math.ceil(call.getConstant() * values.size()) - 1))
+                        .findFirst()
+                        .orElse(null);
             case VAR_POP -> computeVariance(values, values.size());
             case VAR_SAMP -> computeVariance(values, values.size() - 1);
             default -> throw new IllegalArgumentException(call.toString());

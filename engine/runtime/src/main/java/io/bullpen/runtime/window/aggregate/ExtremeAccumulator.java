@@ -3,6 +3,7 @@ package io.bullpen.runtime.window.aggregate;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.tile.TileColumn;
@@ -52,7 +53,7 @@ final class ExtremeAccumulator extends SelectingAccumulator {
 
     /** Converts a stored word to an ordered one, or back. */
     private long convertOrder(long word) {
-        return argument.type().kind() == TypeKind.DOUBLE ? TileColumn.toOrderedWord(word) : word;
+        return argument.type().kind() == TypeKind.DOUBLE ? VectorRows.toOrderedWord(word) : word;
     }
 
     long keepMinimum(long extreme, long word) {
