@@ -7,10 +7,12 @@ With `'idle-timeout'`, an advance is recorded in the catalog before it takes eff
 | Case | Before | After |
 | --- | --- | --- |
 | 1,000,000 trades/s on 8 partitions and 2 tasks; a ninth falls silent; timeout 2 s | lag 18 s after 30 s, and growing | 0.9 to 1.0 s, as before the silence |
+| The same with 2,000,000 trades/s on 63 partitions and 4 tasks | lag 15.6 s after 30 s, and growing | 1.0 to 1.4 s |
 | A join with a stream whose last record is an hour old | no row in 60 s | rows as soon as the join's interval has passed |
 | A late and a rejected record behind 1,000,000 rows that wait for a silent partition | not committed in 30 s | committed |
 
-The first was measured once on eight cores that ran nothing else, and the others on a shared machine.
+The first two were measured once each, on eight reserved cores of a shared machine, and the others on three. The earlier figures are from the original report.
+In that join, killing either coordinator or either worker raised the lag to at most 3.8 s in samples a second apart, and it was back at about 1 s within 4 s.
 
 ## Throughput
 
