@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param columns the first columns of {@code plan}; any others exist only for {@code order}
  * @param order terms over the result columns of {@code plan}
  * @param limit null if there is no LIMIT
+ * @param streamInput if the query aggregates streams without a window, the plan whose results {@code plan} scans as stored rows
  */
 public record BoundedQuery(
         LogicalPlan plan,
         List<Column> columns,
         List<SortKey> order,
         long offset,
-        @Nullable Long limit) {
+        @Nullable Long limit,
+        @Nullable LogicalPlan streamInput) {
     /** The name in the scan of a SELECT without FROM, which reads one row of no columns. */
     public static final String NO_TABLE = "";
 

@@ -198,6 +198,12 @@ public sealed interface Statement {
         public Subscribe(String query, @Nullable SqlText filter, @Nullable String position) {
             this(query, filter, position, null, 0);
         }
+
+        /** Returns this statement without its start, to which a client that continues appends FROM and a position. */
+        public String formatWithoutStart() {
+            return "SUBSCRIBE " + SqlScript.quoteIdentifier(query) + (filter == null ? "" : " WHERE " + filter.text())
+                    + (conflationNanos == 0 ? "" : " WITH (CONFLATE = '%d ns')".formatted(conflationNanos));
+        }
     }
 
     /** Creates a user. */

@@ -166,7 +166,8 @@ class QueryTranslationTest {
                         query.plan().columns(),
                         List.of(new SortKey(SYMBOL, false, true), new SortKey(SYMBOL, true, true)),
                         2,
-                        5L));
+                        5L,
+                        null));
     }
 
     @ParameterizedTest

@@ -11,6 +11,11 @@ import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,6 +26,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -32,6 +38,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -54,6 +61,7 @@ class ServingTest {
             Instant.parse("2026-01-05T14:30:00Z").toEpochMilli();
 
     private final List<String> coordinatorUrls = new ArrayList<>();
+    private int basePort;
     private ProcessCluster cluster;
     private KafkaLogService log;
     private KafkaProducer<String, String> producer;
@@ -61,7 +69,7 @@ class ServingTest {
     @BeforeAll
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new ProcessCluster(directory);
-        int basePort = ProcessCluster.findBasePort();
+        basePort = ProcessCluster.findBasePort();
         cluster.runCommand(
                 "cluster start --workers 2 --coordinators 2 --threads 1 --worker-heap 512m --no-sync --base-port "
                         + basePort);
@@ -266,6 +274,81 @@ class ServingTest {
                     .join();
         }
         return ids;
+    }
+
+    @Test
+    void readsOnAStandbyThroughAChangeOfTheLeader() throws Exception {
+        createIndex("standby");
+        appendRows("standby", 0, KEY_COUNT);
+        waitForRows("standby", KEY_COUNT);
+        try (Connection connection = connect(coordinatorUrls.get(findStandbyIndex()), "options=-c%20local_reads=on");
+                Statement statement = connection.createStatement()) {
+            assertThat(readColumn(statement.executeQuery("SELECT COUNT(*) FROM standby_rows")))
+                    .containsExactly("200");
+            for (String sql : List.of(
+                    "SHOW QUERIES",
+                    "SELECT * FROM bullpen_workers",
+                    "SELECT * FROM standby LIMIT 1",
+                    "DROP INDEX standby_latest")) {
+                assertThatThrownBy(() -> statement.execute(sql)).hasMessageContaining("connect without local_reads");
+            }
+            statement.execute("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE standby_latest WHERE symbol = '7'");
+            killNodes(node -> node.role() == Role.COORDINATOR && node.leader());
+            assertThat(readColumn(statement.executeQuery("SELECT id FROM standby_latest WHERE symbol = '7'")))
+                    .containsExactly("7");
+            cluster.runCommand("cluster start");
+            appendRows("standby", KEY_COUNT, 2 * KEY_COUNT);
+            assertThat(readColumn(statement.executeQuery("FETCH c"))).containsExactly("207");
+        }
+    }
+
+    @Test
+    void sendsEventsFromAStandbyAndContinuesAfterTheLastOne() throws Exception {
+        createIndex("events");
+        appendRows("events", 0, KEY_COUNT);
+        waitForRows("events", KEY_COUNT);
+        String url = "http://127.0.0.1:%d/api/subscribe?sql="
+                .formatted(basePort + findStandbyIndex() * PORTS_PER_COORDINATOR + 1);
+        URI uri = URI.create(url
+                + URLEncoder.encode(
+                        "SUBSCRIBE events_latest WHERE symbol = '7' WITH (SNAPSHOT)", StandardCharsets.UTF_8));
+        List<String> first = readEventsUntil(HttpRequest.newBuilder(uri), "snapshot_end");
+        assertThat(first).anyMatch(line -> line.startsWith("data: ") && line.contains("[[\"7\",\"7\","));
+        appendRows("events", KEY_COUNT, 2 * KEY_COUNT);
+        String lastId = first.get(first.size() - 2).replaceFirst("^id: ", "");
+        assertThat(readEventsUntil(HttpRequest.newBuilder(uri).header("Last-Event-ID", lastId), "update"))
+                .noneMatch(line -> line.contains("\"snapshot"))
+                .last()
+                .asString()
+                .contains("[[\"207\",");
+        for (String sql : List.of(
+                "", "DROP+INDEX+events_latest", "SUBSCRIBE+events_latest+WHERE+TRUE%3BDROP+INDEX+events_latest")) {
+            assertThat(readEventsUntil(HttpRequest.newBuilder(URI.create(url + sql)), ""))
+                    .containsExactly("the parameter sql must be one SUBSCRIBE statement");
+        }
+    }
+
+    private static List<String> readEventsUntil(HttpRequest.Builder request, String lastText)
+            throws IOException, InterruptedException {
+        List<String> lines = new ArrayList<>();
+        try (HttpClient client = HttpClient.newHttpClient();
+                Stream<String> body = client.send(request.build(), HttpResponse.BodyHandlers.ofLines())
+                        .body()) {
+            for (Iterator<String> remaining = body.iterator();
+                    lines.isEmpty() || !lines.getLast().contains(lastText); ) {
+                lines.add(remaining.next());
+            }
+            client.shutdownNow();
+        }
+        return lines;
+    }
+
+    private int findStandbyIndex() throws IOException {
+        return cluster.readStatus().nodes().stream()
+                .filter(node -> node.role() == Role.COORDINATOR)
+                .map(LocalStatus.Node::leader)
+                .toList()
+                .indexOf(false);
     }
 
     private void createIndex(String table) throws IOException, SQLException {

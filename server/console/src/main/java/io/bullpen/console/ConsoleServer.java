@@ -72,7 +72,12 @@ public final class ConsoleServer implements AutoCloseable {
         routes.get("/metrics", this::sendMetrics);
 
         StatusEndpoints status = new StatusEndpoints(backend, history);
-        routes.before("/api/*", _ -> requireLeader());
+        routes.before("/api/*", context -> {
+            if (!context.path().equals(SqlEndpoint.EVENTS_PATH)
+                    || !backend.control().hasLoadedCatalog()) {
+                requireLeader();
+            }
+        });
         routes.get("/api/overview", status::sendOverview);
         routes.get("/api/views/{name}", status::sendView);
         routes.get("/api/relations", status::sendRelations);
@@ -85,6 +90,7 @@ public final class ConsoleServer implements AutoCloseable {
 
         ScriptTokens tokens = new ScriptTokens();
         SqlEndpoint sql = new SqlEndpoint(backend.sql());
+        routes.get(SqlEndpoint.EVENTS_PATH, sql::sendEvents);
         routes.get("/api/script-token", context -> context.result(tokens.createToken()));
         routes.post("/api/sql", context -> {
             tokens.consumeToken(context);

@@ -15,8 +15,10 @@ import io.bullpen.session.StatementMemory;
 import io.bullpen.sql.SqlScript;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +31,19 @@ final class ScriptResponse implements AutoCloseable {
     private static final Json JSON = new Json();
 
     private final OutputStream output;
+    private final boolean sendsEvents;
     private final SqlSession session;
     private final Cancellation cancellation = new Cancellation();
     private volatile boolean connected = true;
 
-    ScriptResponse(SqlService service, String user, OutputStream output) {
+    /** With {@code sendsEvents}, each line is the data of a server-sent event, whose ID is the position after it. */
+    ScriptResponse(SqlService service, String user, OutputStream output, boolean sendsEvents) {
+        this.sendsEvents = sendsEvents;
         this.output = output;
         session = service.openSession(user, notice -> writeMessage(Map.of("notice", notice)));
+        if (sendsEvents) {
+            session.applyStartupParameters(Map.of("local_reads", "on"));
+        }
     }
 
     boolean isConnected() {
@@ -89,11 +97,17 @@ final class ScriptResponse implements AutoCloseable {
         }
     }
 
+    /** Writes nothing that a client interprets. */
+    void writeKeepalive() {
+        writeLine(sendsEvents ? ":" : "", ByteSlice.EMPTY);
+    }
+
     /** Blocks while the client does not read, which stops the cursor too. */
-    synchronized void writeLine(ByteSlice line) {
+    private synchronized void writeLine(String prefix, ByteSlice line) {
         try {
+            output.write(prefix.getBytes(StandardCharsets.UTF_8));
             output.write(line.array(), line.offset(), line.length());
-            output.write('\n');
+            output.write((sendsEvents ? "\n\n" : "\n").getBytes(StandardCharsets.UTF_8));
             output.flush();
         } catch (IOException _) {
             connected = false;
@@ -118,11 +132,13 @@ final class ScriptResponse implements AutoCloseable {
         long rowCount = 0;
         try (var cursor = rows.cursor()) {
             if (rows.subscription() != null) {
-                writeMessage(Map.of("subscription", rows.subscription()));
+                writeMessage(
+                        Map.of("subscription", rows.subscription()),
+                        rows.subscription().position());
             }
             writeMessage(TextTable.of(columns, List.of()));
             for (var batch = cursor.readBatch(); !batch.isEmpty(); batch = cursor.readBatch()) {
-                writeMessage(TextTable.of(columns, batch));
+                writeMessage(TextTable.of(columns, batch), batch.getLast().getLast());
                 if (!connected) {
                     throw new InterruptedException();
                 }
@@ -144,6 +160,14 @@ final class ScriptResponse implements AutoCloseable {
     }
 
     private void writeMessage(Object message) {
-        writeLine(JSON.encodeValue(message));
+        writeLine(sendsEvents ? "data: " : "", JSON.encodeValue(message));
+    }
+
+    private void writeMessage(Object message, @Nullable Object position) {
+        if (sendsEvents) {
+            writeLine("id: " + position + "\ndata: ", JSON.encodeValue(message));
+        } else {
+            writeMessage(message);
+        }
     }
 }

@@ -90,6 +90,10 @@ final class ClientConnection implements Runnable {
         if (authenticator != null && request instanceof StartupRequest.Connect) {
             handshake.checkEncrypted();
         }
+        if (request instanceof StartupRequest.Connect connect && service.servesLocally(connect.getSettings(null))) {
+            serveSession(connect, handshakeTimeout);
+            return;
+        }
         // If the leader changes between these two calls, the new one refuses the token.
         String leaderToken = service.getLeaderToken();
         Optional<String> leaderAddress = service.findForwardingAddress();

@@ -50,13 +50,7 @@ final class ClientSession implements SqlSession {
 
     @Override
     public void applyStartupParameters(Map<String, String> parameters) {
-        parameters.forEach((name, value) -> {
-            if (name.equals("options")) {
-                settings.setStartupOptions(value);
-            } else {
-                settings.setStartupValue(name, value, notices);
-            }
-        });
+        settings.setStartupParameters(parameters, notices);
     }
 
     @Override
@@ -131,9 +125,12 @@ final class ClientSession implements SqlSession {
 
     private void checkSession(Statement statement) {
         if (!control.isLeader()) {
-            throw new QueryException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    control.getStatus().explainLogOutage().orElse("this coordinator no longer leads; connect again"));
+            Optional<String> outage = control.getStatus().explainLogOutage();
+            if (outage.isPresent() || !settings.hasLocalReads()) {
+                throw new QueryException(
+                        SqlState.CANNOT_CONNECT_NOW, outage.orElse("this coordinator no longer leads; connect again"));
+            }
+            StandbyReads.checkStatement(statement);
         }
         checkAuthorization();
         transaction.checkStatement(statement);

@@ -98,6 +98,15 @@ final class SelectCommands {
                         && CatalogLookup.findTable(catalog, list.name()).isEmpty())
                 .forEach(relations::add);
         BoundedQuery query = QueryTranslator.translateSelect(sql, relations, definitions, clock.instant());
+        StreamTable source = query.plan().findStream();
+        boolean needsLeader =
+                source.timeColumnIndex() >= 0 || query.streamInput() != null || StatusViews.RELATIONS.contains(source);
+        if (needsLeader && !control.isLeader()) {
+            throw StandbyReads.createError();
+        }
+        if (query.streamInput() != null) {
+            checkStreamInput(query, query.streamInput());
+        }
         return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
     }
 
@@ -146,6 +155,9 @@ final class SelectCommands {
 
     private ResultCursor<List<@Nullable Object>> openRows(Catalog catalog, BoundedQuery query)
             throws InterruptedException {
+        if (query.streamInput() != null) {
+            return openRangeAggregation(catalog, query, query.streamInput());
+        }
         StreamTable source = query.plan().findStream();
         if (source.timeColumnIndex() >= 0) {
             return openPreview(catalog, query);
@@ -158,7 +170,7 @@ final class SelectCommands {
         }
         IndexInputs indexInputs = new IndexInputs(indexes, catalog, query.plan());
         IndexEntry index = catalog.indexes().get(source.name());
-        long joinedBytes = estimateJoinedBytes(catalog, query);
+        long joinedBytes = estimateJoinedBytes(catalog, query.plan());
         int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         if (LocalSelect.needsOperators(query)) {
             mebibytes = QueryPreview.MAX_MEBIBYTES + (int) (joinedBytes >> 20);
@@ -174,7 +186,7 @@ final class SelectCommands {
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
             LocalSelect select = new LocalSelect(query, indexInputs.copyJoinedIndexes(reservation));
             ResultCursor<List<@Nullable Object>> input =
-                    index == null ? openStoredRows(catalog, source.name(), reservation) : indexInputs.openScan(index);
+                    index == null ? openStoredRows(catalog, query.plan(), reservation) : indexInputs.openScan(index);
             return select.transformRows(input, reservation).mapBatches(batch -> {
                 batchMemory.setBytes(
                         batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
@@ -184,8 +196,8 @@ final class SelectCommands {
     }
 
     /** Each reader parses its own copy of the reference tables that it joins. */
-    private static long estimateJoinedBytes(Catalog catalog, BoundedQuery query) {
-        return query.plan().listReferenceTables().stream()
+    private static long estimateJoinedBytes(Catalog catalog, LogicalPlan plan) {
+        return plan.listReferenceTables().stream()
                 .filter(table -> !catalog.indexes().containsKey(table.name()))
                 .mapToLong(table -> catalog.getReference(table).estimateVersionBytes())
                 .sum();
@@ -206,8 +218,9 @@ final class SelectCommands {
         };
     }
 
-    private ResultCursor<List<@Nullable Object>> openStoredRows(Catalog catalog, String name, LongConsumer reservation)
-            throws InterruptedException {
+    private ResultCursor<List<@Nullable Object>> openStoredRows(
+            Catalog catalog, LogicalPlan plan, LongConsumer reservation) throws InterruptedException {
+        String name = plan.findStream().name();
         if (name.equals(BoundedQuery.NO_TABLE)) {
             return ResultCursor.of(List.of(List.of()));
         }
@@ -217,7 +230,7 @@ final class SelectCommands {
         }
         Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
         return entry.isPresent()
-                ? CommittedRows.openSnapshot(log, control, entry.get())
+                ? CommittedRows.openSnapshot(log, control, entry.get(), LocalSelect.findScanFilter(plan))
                 : ResultCursor.of(new StatusViews(catalog, control.getStatus())
                         .readRelation(name)
                         .rows());
@@ -225,14 +238,7 @@ final class SelectCommands {
 
     private ResultCursor<List<@Nullable Object>> openPreview(Catalog catalog, BoundedQuery query)
             throws InterruptedException {
-        for (ReferenceTable table : query.plan().listReferenceTables()) {
-            if (catalog.indexes().containsKey(table.name())) {
-                throw new QueryException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "index \"%s\" has only the current rows, so a stream cannot join it; use ASOF JOIN with its query"
-                                .formatted(table.name()));
-            }
-        }
+        refuseJoinedIndexes(catalog, query.plan());
         if (TimeAnalysis.hasTimeBound(query.plan())) {
             return orderStreamRows(
                     catalog,
@@ -253,12 +259,53 @@ final class SelectCommands {
                         log, control, namespace, query.plan(), QueryPreview.MAX_RECORD_COUNT, getNowNanos(), notices));
     }
 
+    private static void refuseJoinedIndexes(Catalog catalog, LogicalPlan streamPlan) {
+        for (ReferenceTable table : streamPlan.listReferenceTables()) {
+            if (catalog.indexes().containsKey(table.name())) {
+                throw new QueryException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "index \"%s\" has only the current rows, so a stream cannot join it; use ASOF JOIN with its query"
+                                .formatted(table.name()));
+            }
+        }
+    }
+
+    /** A preview is no input for an aggregation, whose result would look complete. */
+    private static void checkStreamInput(BoundedQuery query, LogicalPlan input) {
+        if (!TimeAnalysis.hasTimeBound(input)) {
+            TimeConditions.refusePreview(input);
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "on a stream, DISTINCT would need unbounded state, and an aggregation needs a window; bound the event time in WHERE, add OVER (...), or select from TUMBLE(TABLE t, DESCRIPTOR(time_column), INTERVAL '1' SECOND) and GROUP BY window_start, window_end");
+        }
+        if (AggregateOrderCheck.dependsOnOrder(query.plan())
+                && input.listNodes().stream()
+                        .anyMatch(node -> !node.getInputRequirements().isEmpty())) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the results of windows, frames and joins are ordered only within a key, and an aggregate depends on their order; use ARG_MAX or ARG_MIN with a time");
+        }
+    }
+
+    private ResultCursor<List<@Nullable Object>> openRangeAggregation(
+            Catalog catalog, BoundedQuery query, LogicalPlan input) throws InterruptedException {
+        refuseJoinedIndexes(catalog, input);
+        return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
+            reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20)
+                    + estimateJoinedBytes(catalog, input)
+                    + estimateJoinedBytes(catalog, query.plan()));
+            LocalSelect select = new LocalSelect(
+                    query, new IndexInputs(indexes, catalog, query.plan()).copyJoinedIndexes(reservation));
+            return select.transformRows(createReplay(1).openAllRows(input.root()), reservation);
+        });
+    }
+
     /** The operators may use all of their memory, so the rows of a sort come on top of it. */
     private ResultCursor<List<@Nullable Object>> orderStreamRows(
             Catalog catalog, BoundedQuery query, ReadBudget.CursorFactory<List<@Nullable Object>> rows)
             throws InterruptedException {
         return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
-            reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20) + estimateJoinedBytes(catalog, query));
+            reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20) + estimateJoinedBytes(catalog, query.plan()));
             return new OrderedRows(query, rows.openCursor(), reservation);
         });
     }

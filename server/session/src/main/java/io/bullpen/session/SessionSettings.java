@@ -61,6 +61,10 @@ final class SessionSettings {
         return reportedSettings;
     }
 
+    boolean hasLocalReads() {
+        return "on".equals(startupValues.get(Setting.LOCAL_READS));
+    }
+
     boolean isReadOnly() {
         return Setting.isTrue(getValue(Setting.TRANSACTION_READ_ONLY));
     }
@@ -103,7 +107,7 @@ final class SessionSettings {
         localValues.clear();
     }
 
-    void setStartupValue(String name, String value, Consumer<String> notices) {
+    private void setStartupValue(String name, String value, Consumer<String> notices) {
         Setting setting = Setting.requireSetting(name);
         if (NEGOTIATED_SETTINGS.contains(setting) && !setting.acceptsValue(value)) {
             hasProposedLocalZone |= setting == Setting.TIME_ZONE;
@@ -114,8 +118,18 @@ final class SessionSettings {
         }
     }
 
+    void setStartupParameters(Map<String, String> parameters, Consumer<String> notices) {
+        parameters.forEach((name, value) -> {
+            if (name.equals("options")) {
+                setStartupOptions(value);
+            } else {
+                setStartupValue(name, value, notices);
+            }
+        });
+    }
+
     /** Applies the start-up parameter {@code options}, in which a backslash escapes a space. */
-    void setStartupOptions(String options) {
+    private void setStartupOptions(String options) {
         Matcher option = STARTUP_OPTION.matcher(options);
         for (int start = 0; !options.substring(start).isBlank(); start = option.end()) {
             if (!option.region(start, options.length()).lookingAt()) {
@@ -187,7 +201,13 @@ final class SessionSettings {
     private String resolveValue(Statement.SetParameter assignment) {
         Setting setting = Setting.requireSetting(assignment.name());
         String value = assignment.value();
-        return value == null ? getResetValue(setting) : setting.normalizeValue(value);
+        String resolved = value == null ? getResetValue(setting) : setting.normalizeValue(value);
+        if (setting == Setting.LOCAL_READS && !resolved.equals(getResetValue(setting))) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "local_reads is fixed for a connection; connect with options=-c local_reads=" + resolved);
+        }
+        return resolved;
     }
 
     private String getValue(Setting setting) {

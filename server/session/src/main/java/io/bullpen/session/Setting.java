@@ -27,6 +27,8 @@ enum Setting {
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", "0"),
     INTEGER_DATETIMES("integer_datetimes", "on", Setting::isTrue, "on"),
     INTERVAL_STYLE("IntervalStyle", "postgres", "postgres"),
+    /** Has an effect only at start-up. */
+    LOCAL_READS("local_reads", "off", Setting::isBoolean, "on or off"),
     LOCK_TIMEOUT("lock_timeout", "0", "0"),
     SEARCH_PATH("search_path", "public", "(.*, *)?\"?public\"?( *,.*)?"),
     SERVER_ENCODING("server_encoding", "UTF8", "utf8"),
@@ -111,7 +113,7 @@ enum Setting {
         }
         return switch (this) {
             case APPLICATION_NAME, CLIENT_MIN_MESSAGES, EXTRA_FLOAT_DIGITS, SEARCH_PATH, STATEMENT_TIMEOUT -> value;
-            case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> isTrue(value) ? "on" : "off";
+            case LOCAL_READS, DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> isTrue(value) ? "on" : "off";
             default -> defaultValue;
         };
     }

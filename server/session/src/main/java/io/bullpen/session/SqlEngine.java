@@ -13,6 +13,7 @@ import io.bullpen.session.fanout.ResultFeeds;
 import io.bullpen.session.index.Indexes;
 import io.bullpen.session.value.ReadBudget;
 import java.time.InstantSource;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -117,6 +118,23 @@ public final class SqlEngine implements SqlService {
                     SqlState.CANNOT_CONNECT_NOW, "no coordinator leads yet; connect again in a few seconds");
         }
         return Optional.of(leader.sqlAddress());
+    }
+
+    @Override
+    public boolean servesLocally(Map<String, String> startupSettings) {
+        SessionSettings settings = new SessionSettings("");
+        try {
+            settings.setStartupParameters(startupSettings, _ -> {});
+        } catch (QueryException _) {
+            // The session reports it, after the authentication.
+            return false;
+        }
+        if (settings.hasLocalReads() && !control.hasLoadedCatalog()) {
+            throw new QueryException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "this coordinator has not loaded the catalog yet; connect again in a few seconds");
+        }
+        return settings.hasLocalReads();
     }
 
     @Override

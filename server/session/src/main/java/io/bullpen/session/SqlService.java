@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -13,6 +14,11 @@ public interface SqlService {
      * Throws a {@code QueryException} if no other coordinator is known to lead.
      */
     Optional<String> findForwardingAddress();
+
+    /** Returns true if a session with the start-up {@code settings} stays on this coordinator, also if that is a standby. Throws while it cannot. */
+    default boolean servesLocally(Map<String, String> settings) {
+        return false;
+    }
 
     /** Returns a text that identifies the process which the catalog names as the leader, and is empty if there is none. */
     String getLeaderToken();

@@ -11,14 +11,13 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.session.fanout.ResultFeeds;
-import io.bullpen.session.fanout.StartTime;
 import io.bullpen.session.fanout.SubscriptionFilter;
 import io.bullpen.session.fanout.SubscriptionRows;
 import io.bullpen.session.fanout.Subscriptions;
 import io.bullpen.session.index.IndexSubscription;
 import io.bullpen.session.index.Indexes;
 import io.bullpen.session.read.CommittedRows;
-import io.bullpen.sql.SqlScript;
+import io.bullpen.session.read.StartTime;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -62,7 +61,7 @@ record SubscribeCommands(ResultFeeds feeds, Indexes indexes) {
         }
         Expression predicate = conditions.isEmpty() ? null : Expressions.combineConjuncts(conditions);
         Subscriptions results = new Subscriptions(feeds, entry, SubscriptionFilter.of(columns, predicate));
-        String sql = formatWithoutStart(statement);
+        String sql = statement.formatWithoutStart();
         if (index == null) {
             return new Execution(Subscriptions.listColumns(columns), () -> {
                 SubscriptionRows rows = start == null ? results.openAtPosition(position) : results.openAtTime(start);
@@ -77,15 +76,5 @@ record SubscribeCommands(ResultFeeds feeds, Indexes indexes) {
                     : request.openUpdates(start == null ? results.openAtPosition(position) : results.openAtTime(start));
             return new Result.Rows(rows, new Result.Subscription(entry.query().name(), sql, rows.getStartPosition()));
         });
-    }
-
-    private static String formatWithoutStart(Statement.Subscribe statement) {
-        return "SUBSCRIBE " + SqlScript.quoteIdentifier(statement.query())
-                + (statement.filter() == null
-                        ? ""
-                        : " WHERE " + statement.filter().text())
-                + (statement.conflationNanos() == 0
-                        ? ""
-                        : " WITH (CONFLATE = '%d ns')".formatted(statement.conflationNanos()));
     }
 }

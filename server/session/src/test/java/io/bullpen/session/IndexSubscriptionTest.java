@@ -173,6 +173,32 @@ class IndexSubscriptionTest extends IndexFixture {
                             .toList())
                     .isEqualTo(expected);
         }
+        String bound =
+                "TIMESTAMP '%s' + INTERVAL '1' SECOND".formatted(ValueText.formatTimestamp(toNanos(startMillis)));
+        assertThat(queryRows("SELECT COUNT(*) FROM times WHERE later >= " + bound))
+                .containsExactly(Integer.toString(expected.size()));
+        assertThat(queryRows("SELECT COUNT(*) FROM times WHERE %s > later".formatted(bound)))
+                .containsExactly(Integer.toString(15_000 - expected.size()));
+    }
+
+    /** The first record cannot be decoded, so a statement that reads it fails. */
+    @Test
+    void skipsTheResultsBeforeALowerTimeBound() throws InterruptedException {
+        execute("CREATE QUERY times WITH ('partitions' = 1) AS SELECT ts FROM trades");
+        LogPartition partition = new LogPartition("bullpen.results.times", 0);
+        appendValue(partition.topic(), 0, "invalid");
+        for (int millis = 0; millis < 5000; millis++) {
+            ByteSlice value = ByteSlice.ofUtf8("{\"ts\":\"%s\"}".formatted(Instant.EPOCH.plusNanos(toNanos(millis))));
+            changeLog(() -> {
+                topics.appendTransaction(partition, value, 0, true);
+                simulator.runFor(1);
+            });
+        }
+        assertThat(
+                        queryRows(
+                                "SELECT COUNT(*) FROM times WHERE ts BETWEEN '2027-01-08 00:00:04' AND '2027-01-08 00:00:04.5'"))
+                .containsExactly("501");
+        assertThatThrownBy(() -> queryRows("SELECT COUNT(*) FROM times")).hasMessageContaining("current columns");
     }
 
     @Test

@@ -34,6 +34,7 @@ final class BindingContext {
     private static final int MAX_SCAN_COUNT = 64;
 
     private final DefinitionExpander expander;
+    private final StreamInputs streamInputs = new StreamInputs();
     private final Map<String, Boolean> nullabilityByColumn = new HashMap<>();
 
     /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
@@ -57,6 +58,10 @@ final class BindingContext {
     BindingContext(DefinitionExpander expander, @Nullable Instant statementTime) {
         this.expander = expander;
         this.statementTime = statementTime;
+    }
+
+    StreamInputs getStreamInputs() {
+        return streamInputs;
     }
 
     DefinitionExpander getExpander() {

@@ -51,7 +51,7 @@ final class QueryBinder {
         SqlNode query = syntax.parseQuery();
         if (!(query instanceof SqlOrderBy ordered)) {
             LogicalPlan plan = buildPlan(bindRelation(query, tables));
-            return new BoundedQuery(plan, plan.columns(), List.of(), 0, null);
+            return context.getStreamInputs().createQuery(plan, plan.columns(), List.of(), 0, null);
         }
         var _ = context.resolveDistinctOn(ordered.query, ordered.orderList);
         LogicalPlan visible = buildPlan(bindRelation(ordered.query, tables));
@@ -59,12 +59,13 @@ final class QueryBinder {
         LogicalPlan plan = orderBinder.selectMissingTerms(() -> bindRelation(ordered.query, tables))
                 ? buildPlan(bindRelation(ordered.query, tables))
                 : visible;
-        return new BoundedQuery(
-                plan,
-                visible.columns(),
-                orderBinder.bindSortKeys(plan),
-                ordered.offset == null ? 0 : bindRowCount(ordered.offset),
-                ordered.fetch == null ? null : bindRowCount(ordered.fetch));
+        return context.getStreamInputs()
+                .createQuery(
+                        plan,
+                        visible.columns(),
+                        orderBinder.bindSortKeys(plan),
+                        ordered.offset == null ? 0 : bindRowCount(ordered.offset),
+                        ordered.fetch == null ? null : bindRowCount(ordered.fetch));
     }
 
     Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {

@@ -22,10 +22,11 @@ final class SelectBinder {
 
     private final BindingContext context;
     private final SqlSelect select;
-    private final Relation input;
-    private final ExpressionBinder inputBinder;
+
     private final @Nullable Grouping grouping;
     private final @Nullable DistinctOn distinctOn;
+    private Relation input;
+    private ExpressionBinder inputBinder;
     private boolean bindsQualify;
 
     /** These refuse window columns without GROUP BY. They do not apply if the SELECT turns out to rank the rows of the windows. */
@@ -33,7 +34,11 @@ final class SelectBinder {
 
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
         distinctOn = context.resolveDistinctOn(select, List.of());
-        if ((select.isDistinct() || distinctOn != null) && !from.isStored()) {
+        boolean isDistinct = select.isDistinct() || distinctOn != null;
+        boolean canStoreRows = context.getStatementTime() != null
+                && !from.isStored()
+                && (from.window() == null || from.window().grouped());
+        if (isDistinct && !from.isStored() && !canStoreRows) {
             throw context.createUnsupportedError(
                     select, "SELECT DISTINCT would need unbounded state; use GROUP BY within a window");
         }
@@ -44,6 +49,10 @@ final class SelectBinder {
         input = from.withFilter(
                 where == null ? null : context.requireComputable(where, inputBinder.bindCondition(where)));
         SqlNodeList groupBy = select.getGroup();
+        if (canStoreRows && (isDistinct || groupsWithoutWindow())) {
+            input = context.getStreamInputs().storeRows(context, input);
+            inputBinder = new ExpressionBinder(context, input.scope());
+        }
         if (groupBy == null && input.isStored() && AggregateSyntax.isAggregation(select)) {
             groupBy = SqlNodeList.EMPTY;
         }
@@ -54,6 +63,15 @@ final class SelectBinder {
                         input,
                         groupBy,
                         groupBy.stream().map(this::bindGroupTerm).toList());
+    }
+
+    private boolean groupsWithoutWindow() {
+        SqlNodeList groupBy = select.getGroup();
+        WindowColumns window = input.window();
+        if (groupBy == null) {
+            return AggregateSyntax.isAggregation(select);
+        }
+        return window == null || groupBy.stream().map(this::bindGroupTerm).noneMatch(window::identifiesWindow);
     }
 
     /** A name means an input column before it means an alias, and an integer is a 1-based index in the select list. */

@@ -26,8 +26,13 @@ import org.apache.kafka.common.requests.AbstractResponse;
  * virtual, so operations are sequential code and a process still needs only one I/O thread per core.
  */
 public final class BrokerSession implements AutoCloseable {
+    /** A coordinator sets this, because the lease would otherwise wait for the carriers behind thousands of SQL sessions. */
+    private static final boolean USES_PLATFORM_THREADS = Boolean.getBoolean("bullpen.kafkaPlatformThreads");
+
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofVirtual().name("kafka-client").factory());
+            (USES_PLATFORM_THREADS ? Thread.ofPlatform().daemon() : Thread.ofVirtual())
+                    .name("kafka-client")
+                    .factory());
     private final BrokerClient client;
     private final MetadataCache metadata;
     private final RetryPolicy retryPolicy;

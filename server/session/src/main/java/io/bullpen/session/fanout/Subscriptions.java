@@ -6,6 +6,8 @@ import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.session.read.ResultReader;
 import io.bullpen.session.read.ResultWriters;
+import io.bullpen.session.read.StartSearch;
+import io.bullpen.session.read.StartTime;
 import io.bullpen.session.read.Topic;
 import java.util.Arrays;
 import java.util.List;

@@ -7,13 +7,11 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.schema.RowEdit;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.select.AggregateOrderCheck;
+import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import java.util.ArrayList;
@@ -31,12 +29,7 @@ public record IndexInputs(Indexes indexes, Catalog catalog, LogicalPlan plan) {
                     "the rows of index \"%s\" have no order, and an aggregate depends on it; use ARG_MAX or ARG_MIN"
                             .formatted(index.name()));
         }
-        Expression predicate = plan.listNodes(FilterNode.class).stream()
-                .filter(filter -> filter.input() instanceof ScanNode)
-                .map(FilterNode::predicate)
-                .findFirst()
-                .orElse(null);
-        return IndexRows.openRows(indexes, index, plan.findStream().columns(), predicate);
+        return IndexRows.openRows(indexes, index, plan.findStream().columns(), LocalSelect.findScanFilter(plan));
     }
 
     /** Returns the catalog with a reference table for each joined index, which holds its current rows. */

@@ -8,7 +8,9 @@ import io.bullpen.catalog.SourceGap;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceTable;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a query's result topic holds when a statement starts. It fetches only when the client asks for more. */
@@ -34,14 +37,27 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         this.reader = reader;
     }
 
-    public static CommittedRows openSnapshot(LogService log, ClusterControl control, QueryEntry entry)
+    /** Opens the rows that may satisfy {@code predicate}: a lower bound on their time skips the earlier ones. */
+    public static CommittedRows openSnapshot(
+            LogService log, ClusterControl control, QueryEntry entry, @Nullable Expression predicate)
             throws InterruptedException {
+        StartTime start = predicate == null
+                ? null
+                : StartTime.ofPredicate(control.getCatalog(), entry, predicate).orElse(null);
         return Topic.openFromEarliest(log, entry.topic(), topic -> {
             ResultWriters writers = new ResultWriters(control, entry, topic.id());
             writers.requireCompatible(true);
             ResultReader reader = new ResultReader(
                     topic, topic.offsets(), writers, control.getCatalog().nextId(), control::readLatestCatalog);
             try {
+                if (start != null) {
+                    long[] offsets = new StartSearch(reader, topic, start).findOffsets();
+                    reader.resetRanges(IntStream.range(0, offsets.length)
+                            .mapToObj(partition -> new OffsetRange(
+                                    offsets[partition],
+                                    topic.offsets().get(partition).end()))
+                            .toList());
+                }
                 if (!reader.isFinished()) {
                     reader.fetchRecords();
                 }

@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
@@ -39,6 +40,11 @@ public final class LocalSelect {
                 .anyMatch(node -> node instanceof LookupJoinNode
                         || node instanceof WindowAggregateNode
                         || node instanceof WindowTopNNode);
+    }
+
+    /** Returns the predicate that {@code plan} applies directly to the stored rows, or null. */
+    public static @Nullable Expression findScanFilter(LogicalPlan plan) {
+        return plan.listNodes().get(1) instanceof FilterNode filter ? filter.predicate() : null;
     }
 
     /** Returns the rows that satisfy {@code predicate}. They may have further values after those of {@code columns}. */

@@ -1,9 +1,6 @@
-package io.bullpen.session.fanout;
+package io.bullpen.session.read;
 
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.session.read.ResultChunk;
-import io.bullpen.session.read.ResultReader;
-import io.bullpen.session.read.Topic;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Finds the offsets of a {@link StartTime}. A transaction holds whole steps, so event times increase from one to the next, but not within
  * one. The search bisects each partition for a row before the start, goes back to the beginning of its transaction, and reads from there to the first row that is not before the start.
  */
-record StartSearch(ResultReader reader, Topic topic, StartTime start) {
+public record StartSearch(ResultReader reader, Topic topic, StartTime start) {
     /** Reading this many records costs about as much as another probe. */
     private static final int MIN_DISTANCE = 1024;
 
-    long[] findOffsets() throws InterruptedException {
+    public long[] findOffsets() throws InterruptedException {
         long[] offsets = topic.listStartOffsets();
         for (int partition = 0; partition < offsets.length; partition++) {
             offsets[partition] = skipEarlierRows(partition, findTransactionStart(partition, findEarlierRow(partition)));
