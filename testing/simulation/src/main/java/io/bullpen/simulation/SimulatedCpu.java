@@ -5,10 +5,12 @@ import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.DelegatingScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.ThreadTotals;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * The cores of one process. Each action of a metered thread occupies that thread before it takes effect, for a time that
@@ -30,9 +32,29 @@ public final class SimulatedCpu implements CpuMeter {
     private long stalledMicros;
     private long stalledUntilMicros;
 
-    private static final class Usage {
+    /** The time of one thread since the last sample. */
+    private final class Usage {
         long busyMicros;
         long cpuMicros;
+        private long countedUntilMicros;
+        private long workEndMicros;
+        private double workShare;
+
+        /** Returns when the work ends. */
+        long startWork(long durationMicros, double cpuShare) {
+            countWork();
+            countedUntilMicros = simulator.getElapsedMicros();
+            workEndMicros = countedUntilMicros + durationMicros;
+            workShare = cpuShare;
+            return workEndMicros;
+        }
+
+        void countWork() {
+            long addedMicros = Math.min(simulator.getElapsedMicros(), workEndMicros) - countedUntilMicros;
+            countedUntilMicros += addedMicros;
+            busyMicros += addedMicros;
+            cpuMicros += (long) (addedMicros * workShare);
+        }
     }
 
     SimulatedCpu(Simulator simulator, SimulatedProcess process) {
@@ -72,6 +94,7 @@ public final class SimulatedCpu implements CpuMeter {
 
     @Override
     public CpuSample takeSample() {
+        usages.forEach(Usage::countWork);
         Usage busiest = Collections.max(usages, Comparator.comparingLong(usage -> usage.cpuMicros));
         CpuSample sample = new CpuSample(
                 simulator.getElapsedMicros() - sampleMicros,
@@ -96,8 +119,7 @@ public final class SimulatedCpu implements CpuMeter {
 
     @Override
     public void requestBenchmark() {
-        benchmark.busyMicros += BENCHMARK_MICROS;
-        benchmark.cpuMicros += (long) (BENCHMARK_MICROS * (isSlow() ? share : 1));
+        var _ = benchmark.startWork(BENCHMARK_MICROS, isSlow() ? share : 1);
     }
 
     /** Counts a pause of the process that begins now. */
@@ -119,8 +141,7 @@ public final class SimulatedCpu implements CpuMeter {
 
     private final class MeteredThread extends DelegatingScheduler {
         final Usage usage = new Usage();
-        private long busyUntilMicros;
-        private int waitingCount;
+        private final Queue<Runnable> actions = new ArrayDeque<>();
 
         MeteredThread(Scheduler thread) {
             super(thread);
@@ -128,28 +149,34 @@ public final class SimulatedCpu implements CpuMeter {
 
         @Override
         public void execute(Runnable action) {
-            parent.execute(() -> startAction(action));
+            parent.execute(() -> enqueueAction(action));
         }
 
         @Override
         public void schedule(long delayMillis, Runnable action) {
-            parent.schedule(delayMillis, () -> startAction(action));
+            parent.schedule(delayMillis, () -> enqueueAction(action));
         }
 
-        private void startAction(Runnable action) {
-            if (actionMicros == 0 && waitingCount == 0) {
+        private void enqueueAction(Runnable action) {
+            if (actionMicros == 0 && actions.isEmpty()) {
                 action.run();
                 return;
             }
-            long cpuMicros = (long) (actionMicros / (isSlow() ? coreSpeed : 1));
-            long busyMicros = (long) (cpuMicros / (isSlow() ? share : 1));
-            busyUntilMicros = Math.max(busyUntilMicros, simulator.getElapsedMicros()) + busyMicros;
-            waitingCount++;
-            process.scheduleAt(busyUntilMicros, () -> {
-                waitingCount--;
-                usage.busyMicros += busyMicros;
-                usage.cpuMicros += cpuMicros;
-                action.run();
+            actions.add(action);
+            if (actions.size() == 1) {
+                startNextAction();
+            }
+        }
+
+        private void startNextAction() {
+            double currentShare = isSlow() ? share : 1;
+            long durationMicros = (long) (actionMicros / (isSlow() ? coreSpeed : 1) / currentShare);
+            process.scheduleAt(usage.startWork(durationMicros, currentShare), () -> {
+                actions.element().run();
+                actions.remove();
+                if (!actions.isEmpty()) {
+                    startNextAction();
+                }
             });
         }
     }

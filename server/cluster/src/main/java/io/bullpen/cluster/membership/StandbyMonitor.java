@@ -57,10 +57,6 @@ final class StandbyMonitor {
         return lagMillis <= MAX_SUSPICION_LAG_MILLIS;
     }
 
-    boolean isCurrent() {
-        return lastCurrentMillis > lastBehindMillis;
-    }
-
     /** Returns true if the standby has been current, and has since lagged for long enough to try other workers. */
     boolean hasFallenBehind() {
         return lastCurrentMillis > startMillis

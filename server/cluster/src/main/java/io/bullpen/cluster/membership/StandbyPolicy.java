@@ -82,7 +82,7 @@ final class StandbyPolicy {
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
         if (!failed && !isSuspected.test(active)) {
             return candidates
-                    .filter(standby -> getMonitor(standby).isCurrent() && !isImpaired(standby))
+                    .filter(standby -> isUpToDate(dataflow, standby, status) && !isImpaired(standby))
                     .flatMap(
                             standby -> explainDelay(active, standby).stream().map(reason -> Map.entry(standby, reason)))
                     .findFirst()
@@ -182,6 +182,15 @@ final class StandbyPolicy {
             return new DataflowChange.AddStandby(
                     SlotChanges.computeChanges(catalog.listAssignedSlots(), slots.get()), checkpoint);
         });
+    }
+
+    /** A standby learns from the active sequencer that it is current, so it may not know if that one is slow. */
+    private boolean isUpToDate(DataflowEntry dataflow, Generation standby, ClusterStatus status) {
+        TaskStatus.StandbyStatus progress = status.findStandbyStatus(dataflow, standby);
+        return progress.isCurrent()
+                || (getMonitor(standby).canReplaceFailed()
+                        && status.isRunning(dataflow)
+                        && progress.computed().timeNanos() >= status.findCommittedNanos(dataflow));
     }
 
     /** Returns why {@code active} is slower than a healthy {@code standby} would be, if it is. */

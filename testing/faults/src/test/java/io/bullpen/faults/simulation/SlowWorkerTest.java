@@ -69,6 +69,18 @@ class SlowWorkerTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    /** The standby hears from that sequencer too rarely to know that it is current. */
+    @Test
+    void takesOverFromASlowSequencer() {
+        startCopies("a", "b", "c", "d");
+        getCpu("a").setActionMicros(500_000);
+        runFeed(500);
+        getCpu("a").shareCores(0.1, FOREVER_MILLIS);
+
+        runFeed(5000);
+        assertThat(listCopies().getFirst()).containsExactly("c", "d");
+    }
+
     @Test
     void takesOverOnceFromACopyWithOneSlowLink() {
         startCopies("a", "b", "c", "d");
