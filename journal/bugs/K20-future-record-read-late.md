@@ -1,7 +1,7 @@
 # K20: A record that was dated in the future makes others late if it is first read after that time
 
-- State: partly fixed
-- Test: `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateWhileTheWorkersOfATableAreDown`, `boundsAFutureRecordThatFollowsOneWithALaterTimestamp`, `boundsARecordJustBeyondTheSkewBeforeTheFirstQuery`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists`
+- State: fixed
+- Test: `ClockLeadTest`, `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateIfAFastClockIsWithinTheSkewWhenTheTableIsCreated`
 - Found by: reading the code
 
 Only a reader could ask for an arrival bound. `FutureRecordMonitor` now searches each stream's timestamp index for a record beyond the skew, and bounds it if no reader has reached it 2 s later.
@@ -26,3 +26,10 @@ These remain. The late records are in the side output, and `LogAppendTime` preve
 - The search uses at most half of the limit of K9, which lasts 4.5 hours at one bound per search. It fetches successors only within the first quarter, and not under an exceeded quota.
 
 On real processes, two records during an outage of all workers and one behind a later-dated record were rejected, and no record was late.
+
+## With clock leads and format 4
+
+[Clock leads](../clock-leads.md) cover the three remaining cases: a record that comes within the skew, a leader with one clock, and the limit of the search. The former expected failure passes, because its record is still 55 s ahead when its table is created.
+
+No node can find a record whose time passes before one looks. That takes 0.1 s for a reader, 0.25 s for a table without one, and 2 s or a recovery where a reader has stopped or failed. Such a log is the same as one with a punctual record and late successors.
+For the last case, the leader could record what it has seen before the new readers start. That would shorten the interval only from about 3 s to 2 s, and was not built.

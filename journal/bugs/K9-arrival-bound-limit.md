@@ -1,7 +1,7 @@
 # K9: A producer just beyond the skew makes retained records unreadable
 
-- State: partly fixed
-- Test: `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`, `keepsRecordsReplayableWithOneBoundPerMinuteForAWeek`, `ArrivalBoundsTest`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds`
+- State: fixed
+- Test: `FastClockTest.keepsRetainedRecordsReplayableBeyondTheLimitOfBounds`, `keepsTheHistoryOfAProducerJustBeyondTheSkew`, `ArrivalBoundsTest`
 - Found by: reading the code
 
 A partition kept 512 arrival bounds, and the records before the oldest count as removed for new queries, `verify` and `audit`. Running queries are not affected. A clock that was 61.5 s fast
@@ -25,3 +25,8 @@ A limit remains. The outcomes depend on times of arrival that the log lacks, so 
 | Admit such records at the limit | Punctual records become late for the running queries. |
 | A limit relative to the watermark | A scan that starts without the exact watermark would reject punctual records. |
 | A topic for the bounds | It would work. Readers, scans, previews and the reference would all have to load it. |
+
+## With clock leads and format 4
+
+The objection to admitting such records was that they make others late. With a [clock lead](../clock-leads.md) they do not, so a partition at its limit requests no further bound, and none is evicted. Eviction remains only for
+transactions of format 3. The expected failure added one bound too many directly to the catalog. It now fills the limit, and sends the records through a running query.

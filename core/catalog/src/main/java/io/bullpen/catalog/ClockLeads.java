@@ -54,6 +54,15 @@ public record ClockLeads(
         return increases;
     }
 
+    /** Raises the leads of the offsets of {@code required} to at least its own. */
+    public ClockLeads withIncreases(ClockLead required) {
+        ClockLeads raised = this;
+        for (ClockLead increase : listIncreases(required)) {
+            raised = raised.withLead(increase);
+        }
+        return raised;
+    }
+
     /** Replaces the leads of the offsets of {@code replacement}. */
     public ClockLeads withLead(ClockLead replacement) {
         OffsetRange replaced = replacement.offsets();

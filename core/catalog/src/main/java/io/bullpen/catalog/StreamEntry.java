@@ -163,7 +163,7 @@ public record StreamEntry(
                 .toList();
     }
 
-    StreamEntry withClockLeads(List<ClockLead> leads, Map<Integer, Long> decidedOffsets) {
+    public StreamEntry withClockLeads(List<ClockLead> leads, Map<Integer, Long> decidedOffsets) {
         Map<Integer, ClockLeads> all = new TreeMap<>(leadsByPartition);
         decidedOffsets.forEach((partition, offset) ->
                 all.put(partition, getClockLeads(partition).withDecidedOffset(offset)));

@@ -25,9 +25,7 @@ class ClockLeadsTest {
                 leads = leads.withLead(lead);
                 Arrays.fill(expected, start, end, leadNanos);
             } else {
-                for (ClockLead increase : leads.listIncreases(lead)) {
-                    leads = leads.withLead(increase);
-                }
+                leads = leads.withIncreases(lead);
                 for (int offset = start; offset < end; offset++) {
                     expected[offset] = Math.max(expected[offset], leadNanos);
                 }

@@ -79,6 +79,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
     private @Nullable Scope term;
+    private @Nullable FutureRecordMonitor futureRecords;
 
     /** The consecutive terms without a heartbeat. If no worker runs, each change of the leader only closes SQL sessions. */
     private int silentTermCount;
@@ -230,7 +231,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         } else if (current != null
                 && message instanceof NodeMessage.LeaderEnvelope envelope
                 && envelope.leaderToken().equals(identity.formatToken())) {
-            current.onMessage(envelope.message());
+            if (envelope.message() instanceof NodeMessage.FoundLeads report) {
+                Objects.requireNonNull(futureRecords).onFoundLeads(report);
+            } else {
+                current.onMessage(envelope.message());
+            }
         }
     }
 
@@ -328,7 +333,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
-        new FutureRecordMonitor(this, environment.log(), environment.namespace(), newTerm, planningThread).start();
+        futureRecords = new FutureRecordMonitor(this, environment.log(), environment.namespace(), newTerm, planningThread);
+        futureRecords.start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();
         supervisor.startDuties(this, latency, newTerm);

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.protocol;
 
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -93,6 +94,9 @@ public sealed interface NodeMessage {
      * @param benchmark true if the next heartbeats must show the worker's speed, even if it is idle
      */
     record Probe(long elapsedMillis, long epochMillis, boolean benchmark) implements NodeMessage {}
+
+    /** The clock leads that a worker has found in the topic {@code topicId} of stream {@code table} while it had no leader. */
+    record FoundLeads(String table, String topicId, List<ClockLead> leads) implements NodeMessage {}
 
     /** Answers the {@link Probe} of {@code probeMillis}, with the time of the worker's clock. */
     record ProbeReply(WorkerIdentity worker, long probeMillis, long epochMillis) implements NodeMessage {}

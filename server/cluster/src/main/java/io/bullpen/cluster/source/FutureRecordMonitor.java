@@ -42,7 +42,7 @@ import java.util.stream.Stream;
  */
 public final class FutureRecordMonitor {
     /** A table without readers is searched at this interval, and a record that is ahead by less can be missed. */
-    private static final int POLL_MILLIS = 250;
+    static final int POLL_MILLIS = 250;
 
     /** The interval of the search for arrival bounds, and of both searches while readers run. */
     private static final int SLOW_POLL_MILLIS = 2000;
@@ -88,11 +88,19 @@ public final class FutureRecordMonitor {
                     monitorsByTable.values().removeIf(monitor -> !monitor.isCurrent(control.getCatalog()));
                     return control.getCatalog().streams().keySet();
                 },
-                table -> monitorsByTable
-                        .computeIfAbsent(
-                                table,
-                                _ -> new StreamMonitor(control.getCatalog().getStream(table)))
-                        .checkStream());
+                table -> getMonitor(table).checkStream());
+    }
+
+    /** Takes a worker's report, on the thread of the term. */
+    public void onFoundLeads(NodeMessage.FoundLeads report) {
+        StreamEntry stream = control.getCatalog().streams().get(report.table());
+        if (stream != null && stream.topicId().equals(report.topicId())) {
+            report.leads().forEach(getMonitor(report.table()).pendingLeads::addLead);
+        }
+    }
+
+    private StreamMonitor getMonitor(String table) {
+        return monitorsByTable.computeIfAbsent(table, _ -> new StreamMonitor(control.getCatalog().getStream(table)));
     }
 
     private static SourcePoint toPoint(TaskStatus.PartitionStatus reader) {
@@ -105,8 +113,7 @@ public final class FutureRecordMonitor {
         private final FutureRecordSearch search;
         private final LeadExpiry leadExpiry = new LeadExpiry(control, log, term);
         private final NavigableMap<Integer, List<Observation>> pendingByPartition = new TreeMap<>();
-        private final List<ClockLead> pendingLeads = new ArrayList<>();
-        private final Map<Integer, Long> lastLeadMillisByPartition = new HashMap<>();
+        private final PendingLeads pendingLeads = new PendingLeads();
 
         /** The statements that wait for the bounds of all future records. */
         private final List<CompletableFuture<Void>> requests = new ArrayList<>();
@@ -181,21 +188,12 @@ public final class FutureRecordMonitor {
         /** A record that gets no arrival bound for lack of capacity or of a clock needs a lead instead. Readers see what was too much to fetch. */
         private void addLeads(Catalog catalog, FutureRecordSearch.Leads found) {
             int partition = found.partition();
-            var policy = new LeadPolicy(catalog.getStream(table), partition);
             Stream.of(
                             found.withinSkew(),
                             hasSecondClock() && hasCapacity(catalog, partition, 4) ? null : found.beyondSkew(),
                             hasReaders() ? null : found.unfetched())
                     .filter(Objects::nonNull)
-                    .forEachOrdered(observed -> {
-                        long nowMillis = term.getElapsedMillis();
-                        Long lastMillis = lastLeadMillisByPartition.put(partition, nowMillis);
-                        long quietMillis = lastMillis == null ? Long.MAX_VALUE : nowMillis - lastMillis;
-                        if (pendingLeads.size() < MAX_PENDING_COUNT * stream.partitionCount()) {
-                            pendingLeads.add(policy.chooseLead(
-                                    observed, observed.offsets().end(), quietMillis));
-                        }
-                    });
+                    .forEachOrdered(observed -> pendingLeads.addObservation(catalog.getStream(table), observed, term.getElapsedMillis()));
         }
 
         /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
@@ -233,7 +231,7 @@ public final class FutureRecordMonitor {
             });
             pendingByPartition.values().removeIf(List::isEmpty);
             // A reader that has reached the first record of a lead has judged it, and judges the others.
-            pendingLeads.removeIf(lead -> lead.offsets().start()
+            pendingLeads.removeLeads(lead -> lead.offsets().start()
                     < findReadOffset(
                             ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), readers));
             boolean hasReaders = hasReaders();
@@ -262,14 +260,14 @@ public final class FutureRecordMonitor {
                     .thenRunAsync(
                             () -> {
                                 pendingByPartition.keySet().retainAll(failedPartitions);
-                                pendingLeads.removeIf(lead -> !failedPartitions.contains(lead.partition()));
+                                pendingLeads.removeLeads(lead -> !failedPartitions.contains(lead.partition()));
                             },
                             term);
         }
 
         private SortedSet<Integer> listPendingPartitions() {
             SortedSet<Integer> partitions = new TreeSet<>(pendingByPartition.keySet());
-            pendingLeads.forEach(lead -> partitions.add(lead.partition()));
+            pendingLeads.listLeads().forEach(lead -> partitions.add(lead.partition()));
             return partitions;
         }
 
@@ -283,7 +281,7 @@ public final class FutureRecordMonitor {
                     long endOffset = LongStream.concat(
                                     pendingByPartition.getOrDefault(partition, List.of()).stream()
                                             .mapToLong(Observation::endOffset),
-                                    pendingLeads.stream()
+                                    pendingLeads.listLeads().stream()
                                             .filter(lead -> lead.partition() == partition)
                                             .mapToLong(lead -> lead.offsets().start() + 1))
                             .max()
@@ -315,7 +313,7 @@ public final class FutureRecordMonitor {
                         points.stream()
                                 .filter(point -> !deferredPartitions.contains(point.partition()))
                                 .toList());
-                List<ClockLead> leads = createLeads(catalog, points);
+                List<ClockLead> leads = pendingLeads.listIncreases(catalog.getStream(table), lead -> lead.offsets().start() >= findUnreadOffset(ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), points));
                 return CompletableFuture.completedFuture(
                         bounds.isEmpty() && leads.isEmpty()
                                 ? List.of()
@@ -351,23 +349,6 @@ public final class FutureRecordMonitor {
                 }
             });
             return bounds;
-        }
-
-        private List<ClockLead> createLeads(Catalog catalog, List<SourcePoint> points) {
-            List<ClockLead> increases = new ArrayList<>();
-            for (int partition : listPendingPartitions()) {
-                long startOffset = findUnreadOffset(ReadFrontier.ofLeads(catalog, table, partition), partition, points);
-                ClockLeads leads = catalog.getStream(table).getClockLeads(partition);
-                for (ClockLead lead : pendingLeads) {
-                    if (lead.partition() == partition && lead.offsets().start() >= startOffset) {
-                        for (ClockLead increase : leads.listIncreases(lead)) {
-                            increases.add(increase);
-                            leads = leads.withLead(increase);
-                        }
-                    }
-                }
-            }
-            return increases;
         }
 
         private boolean hasReaders() {

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.cluster.source.FallbackLeadSearch;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -69,6 +70,7 @@ public final class Worker implements AutoCloseable {
     private final TaskHost host;
     private final WarmUpQueue warmUps;
     private final FallbackArchiver archiver;
+    private final FallbackLeadSearch leadSearch;
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
@@ -118,7 +120,9 @@ public final class Worker implements AutoCloseable {
         memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
         host = new Host(settings, threadFactory);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
-        archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, threadFactory.apply("archive"));
+        Scheduler archiveThread = threadFactory.apply("archive");
+        archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, archiveThread);
+        leadSearch = new FallbackLeadSearch(environment.log(), scope, catalogLog::getCatalog, host::getClusterNanos, archiveThread);
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -132,6 +136,7 @@ public final class Worker implements AutoCloseable {
             catalogLog.start();
             leaderVerifier.start();
             archiver.start();
+            leadSearch.start();
             scheduleHeartbeat();
         });
     }
@@ -248,6 +253,10 @@ public final class Worker implements AutoCloseable {
             onProfileRequest(request);
         } else if (message instanceof NodeMessage.Probe(long probeMillis, long epochMillis, boolean benchmark)) {
             leaderClockOffsetMillis = epochMillis - scope.getElapsedMillis();
+            scope.execute(() -> {
+                reportLeads();
+                leadSearch.onProbe();
+            });
             if (benchmark) {
                 dueBenchmarkCount.set(BENCHMARKS_PER_REQUEST);
             }
@@ -263,6 +272,12 @@ public final class Worker implements AutoCloseable {
                     new IllegalStateException("the running worker at %s has the ID %s; start this one with another --id"
                             .formatted(duplicate.ownerAddress(), identity.id()))));
         }
+    }
+
+    private void reportLeads() {
+        leaderVerifier
+                .findLeader()
+                .ifPresent(leader -> leadSearch.listReports().forEach(report -> environment.sendToLeader(leader, report)));
     }
 
     private void forwardProbe(NodeMessage.LinkProbe probe) {
@@ -353,6 +368,7 @@ public final class Worker implements AutoCloseable {
         scope.schedule(heartbeatIntervalMillis, () -> {
             peers.sendHeartbeats();
             sendHeartbeat();
+            reportLeads();
             if (dueBenchmarkCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
                 cpuMeter.requestBenchmark();
             }

@@ -136,6 +136,30 @@ class ClockLeadTest extends ClusterFixture {
     }
 
     @Test
+    void makesNoRecordLateInATableWithoutQueriesWhileOnlyAWorkerRuns() {
+        startClusterWithoutQuery("off");
+        runFeed(3000);
+        cluster.getProcess("coordinator").kill();
+        appendEarlyEvent(5000);
+        runFeed(10_000);
+        appendEarlyEvent(1000);
+        runFeed(5000);
+        runMixedFeed(10_000, 5000);
+        runFeed(15_000);
+
+        cluster.restartNode("coordinator");
+        while (cluster.findLeader().isEmpty()) {
+            runFeed(100);
+        }
+        runFeed(1000);
+        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
+        runFeed(5000);
+
+        assertOutputIsCurrent("totals");
+        assertAllRecordsAreAccepted("totals");
+    }
+
+    @Test
     void startsANewQueryBeforeTheTimeOfAnEarlyRecord() {
         startClusterWithoutQuery("off");
         runFeed(3000);

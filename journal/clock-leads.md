@@ -1,0 +1,51 @@
+# Records that are ahead by less than the skew
+
+## Problem
+
+On a `CreateTime` topic, one record 30 s ahead made the next 90 late, and a bar had the volume 10 instead of 100. [Arrival bounds](fast-clocks.md) only
+rejected records beyond `'max-future-skew'`. `LogAppendTime` topics were safe, because a record counts as no later than its arrival.
+
+## Options
+
+Only the last was built. The figures of the others are calculated.
+
+| Option | Objection |
+| --- | --- |
+| Cap a record at the time of its arrival bound | A bound is an *upper* limit of the arrival, by about 0.5 s. With 0.2 s of lateness, 0.3 s of punctual records would still be late. |
+| Cap it at a lower limit, one closed range per wait | Right, but a producer whose clock is 300 ms fast is ordinary. It would cost two transactions and two holds a second, use up 16,384 bounds in 2.3 hours, and stop output without a coordinator. |
+| Let a flagged record raise no watermark | If every producer is ahead, the watermark never moves. |
+| Count a record fully only if it is near the watermark | A replay that starts with a lower watermark never converges. |
+| Subtract a recorded **lead** from the time that a record counts as | Chosen. |
+
+A lead needs no end, because it does not depend on the time: it is as good for the millionth record of a fast producer as for the first. It also has no state, so a replay can
+begin at any offset. Too high a lead costs only latency, which is what makes the rest simple:
+
+- **It is measured from a lower limit of the arrival,** the start of the last request that did not show the offset. Without one, as after a restart, the record raises no watermark.
+- **The catalog is bounded without losing history.** An isolated record gets a closed lead, and a second within the hold time opens it. The hold time doubles with the number of leads. In
+  `ClockLeadTest`, 100 records at intervals of 3 s in a table of 256 partitions leave under 70 leads.
+- **The limit of arrival bounds no longer evicts** ([K9](bugs/K9-arrival-bound-limit.md)). A record that can get no bound is accepted with a lead.
+- **One clock suffices.** A leader that has heard from no other node, or a worker without a leader, can propose leads, though not bounds.
+
+Raising and lowering a lead have the safety condition of a bound: no held reader and no committed output has passed the offset. So records that 0.3.0 has read get none, and no
+upgrade offset is needed.
+
+## Details that were not obvious
+
+- **Leads have a frontier of their own.** The first design shared that of the bounds, so a record inside a bound that rejected its neighbor could get no lead.
+- **The tolerance is 50 ms, not a part of the lateness.** With a minute of lateness, a record 25 s ahead would otherwise take 25 s from producers that use all of it.
+- **A worker that is 300 ms slow would have requested leads forever,** and the leader, with the later of two clocks, would have granted none. The leader's probe now carries its time.
+- **A reader compares with the time at which it first saw the offset,** not with its clock. It therefore finds future records in a backlog, and during an outage of the coordinators.
+- **A reader lowers a lead only at the end of its partition.** In an old backlog every record looks punctual.
+- **The leader's search decodes the records that it finds.** A fast host often sets the Kafka timestamp of a record whose event time is right.
+
+## Unset timestamps
+
+A timestamp of -1 or 0 counted as a time in 1970, so every such record was rejected. It now counts as absent, from end offsets that the first new leader records. Accepting those records broke every
+search of the timestamp index, which passes over them: a time range would have been empty. `TimestampIndex` therefore reads the record before the one that it finds, and gives up the index if that has no timestamp.
+A partition that mixes live records without timestamps with backfilled ones that have old timestamps can still mislead it.
+
+Ignoring `CreateTime` altogether would be the simpler rule. It would lose that index, and the cap for records that precede their table.
+
+## What remains
+
+A record is found only while its time is still ahead. [K20](bugs/K20-future-record-read-late.md) lists the intervals.
