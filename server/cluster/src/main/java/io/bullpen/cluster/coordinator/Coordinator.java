@@ -333,7 +333,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();
-        futureRecords = new FutureRecordMonitor(this, environment.log(), environment.namespace(), newTerm, planningThread);
+        futureRecords =
+                new FutureRecordMonitor(this, environment.log(), environment.namespace(), newTerm, planningThread);
         futureRecords.start();
         new SchemaRecorder(this, environment.log().getRegistryTransport(), newTerm).start();
         new MarkRecorder(this, environment.log(), newTerm).start();

@@ -98,7 +98,8 @@ public final class FallbackLeadSearch {
         return current.search()
                 .findLeads(
                         current.leads().applyTo(stream),
-                        partition -> ReadFrontier.ofLeads(known, table, partition).offset())
+                        partition ->
+                                ReadFrontier.ofLeads(known, table, partition).offset())
                 .thenAcceptAsync(
                         results -> results.stream()
                                 .flatMap(found -> unread

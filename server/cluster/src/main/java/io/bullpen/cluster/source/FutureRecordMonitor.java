@@ -5,8 +5,6 @@ import io.bullpen.catalog.ArrivalBounds;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ClockLead;
-import io.bullpen.catalog.ClockLeads;
-import io.bullpen.catalog.LeadPolicy;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReadFrontier;
 import io.bullpen.catalog.SourcePoint;
@@ -100,7 +98,8 @@ public final class FutureRecordMonitor {
     }
 
     private StreamMonitor getMonitor(String table) {
-        return monitorsByTable.computeIfAbsent(table, _ -> new StreamMonitor(control.getCatalog().getStream(table)));
+        return monitorsByTable.computeIfAbsent(
+                table, _ -> new StreamMonitor(control.getCatalog().getStream(table)));
     }
 
     private static SourcePoint toPoint(TaskStatus.PartitionStatus reader) {
@@ -193,7 +192,8 @@ public final class FutureRecordMonitor {
                             hasSecondClock() && hasCapacity(catalog, partition, 4) ? null : found.beyondSkew(),
                             hasReaders() ? null : found.unfetched())
                     .filter(Objects::nonNull)
-                    .forEachOrdered(observed -> pendingLeads.addObservation(catalog.getStream(table), observed, term.getElapsedMillis()));
+                    .forEachOrdered(observed ->
+                            pendingLeads.addObservation(catalog.getStream(table), observed, term.getElapsedMillis()));
         }
 
         /** A scan can request a bound for punctual records, so it may use only a quarter of the limit. */
@@ -313,7 +313,13 @@ public final class FutureRecordMonitor {
                         points.stream()
                                 .filter(point -> !deferredPartitions.contains(point.partition()))
                                 .toList());
-                List<ClockLead> leads = pendingLeads.listIncreases(catalog.getStream(table), lead -> lead.offsets().start() >= findUnreadOffset(ReadFrontier.ofLeads(catalog, table, lead.partition()), lead.partition(), points));
+                List<ClockLead> leads = pendingLeads.listIncreases(
+                        catalog.getStream(table),
+                        lead -> lead.offsets().start()
+                                >= findUnreadOffset(
+                                        ReadFrontier.ofLeads(catalog, table, lead.partition()),
+                                        lead.partition(),
+                                        points));
                 return CompletableFuture.completedFuture(
                         bounds.isEmpty() && leads.isEmpty()
                                 ? List.of()

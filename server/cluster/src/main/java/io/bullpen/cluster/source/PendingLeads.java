@@ -21,7 +21,9 @@ final class PendingLeads {
         Long lastMillis = lastMillisByPartition.put(observed.partition(), nowMillis);
         addLead(new LeadPolicy(applyTo(stream), observed.partition())
                 .chooseLead(
-                        observed, observed.offsets().end(), lastMillis == null ? Long.MAX_VALUE : nowMillis - lastMillis));
+                        observed,
+                        observed.offsets().end(),
+                        lastMillis == null ? Long.MAX_VALUE : nowMillis - lastMillis));
     }
 
     void addLead(ClockLead lead) {

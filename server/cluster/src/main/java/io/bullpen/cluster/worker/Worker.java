@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import io.bullpen.cluster.source.FallbackLeadSearch;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowEntry;
@@ -12,6 +11,7 @@ import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.protocol.WorkerActivity;
+import io.bullpen.cluster.source.FallbackLeadSearch;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
@@ -122,7 +122,8 @@ public final class Worker implements AutoCloseable {
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
         Scheduler archiveThread = threadFactory.apply("archive");
         archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, archiveThread);
-        leadSearch = new FallbackLeadSearch(environment.log(), scope, catalogLog::getCatalog, host::getClusterNanos, archiveThread);
+        leadSearch = new FallbackLeadSearch(
+                environment.log(), scope, catalogLog::getCatalog, host::getClusterNanos, archiveThread);
     }
 
     public MemoryAccount getMemoryAccount() {
@@ -277,7 +278,8 @@ public final class Worker implements AutoCloseable {
     private void reportLeads() {
         leaderVerifier
                 .findLeader()
-                .ifPresent(leader -> leadSearch.listReports().forEach(report -> environment.sendToLeader(leader, report)));
+                .ifPresent(
+                        leader -> leadSearch.listReports().forEach(report -> environment.sendToLeader(leader, report)));
     }
 
     private void forwardProbe(NodeMessage.LinkProbe probe) {

@@ -103,6 +103,8 @@ class IdleLatencyTest extends ClusterFixture {
 
         assertLatencyIsBounded("counts", 10_000, this::runDenseFeed);
         assertThat(countRecords("bullpen.late.events")).isZero();
+        // The comparison would otherwise race with the advance that closes the last window.
+        simulator.runFor(5000);
         assertOutputEqualsReference();
     }
 
