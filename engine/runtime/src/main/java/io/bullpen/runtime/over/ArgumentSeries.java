@@ -17,7 +17,7 @@ import io.bullpen.runtime.over.frame.FrameBounds;
 import io.bullpen.runtime.over.frame.Frames;
 import io.bullpen.runtime.over.frame.RangeFrameSizes;
 import io.bullpen.runtime.over.frame.TimeRanges;
-import io.bullpen.runtime.over.function.AccumulatorTable;
+import io.bullpen.runtime.over.function.CumulativeState;
 import io.bullpen.runtime.over.function.FrameColumn;
 import io.bullpen.runtime.over.function.LastPeerColumn;
 import io.bullpen.runtime.over.history.ArgumentValues;
@@ -63,7 +63,7 @@ final class ArgumentSeries {
     private final Retention retention;
     private final @Nullable RangeFrameSizes longestRange;
     private final SequencedMap<String, CallStart> starts = new LinkedHashMap<>();
-    private final Map<String, AccumulatorTable> unboundedCalls = new LinkedHashMap<>();
+    private final Map<String, CumulativeState> unboundedCalls = new LinkedHashMap<>();
     private final Map<String, ExtremeHistory> deques = new LinkedHashMap<>();
     private final Map<String, FrameColumn> historyColumns = new LinkedHashMap<>();
     private final List<FrameColumn> columns = new ArrayList<>();
@@ -314,7 +314,7 @@ final class ArgumentSeries {
                 call, arguments, bounds, calls.size() <= MAX_CALLS_IN_RECORD, earliestColumns.get(computation));
         columns.add(column);
         if (bounds.isUnbounded()) {
-            unboundedCalls.put(call.aggregate().name(), column.getAccumulators());
+            unboundedCalls.put(call.aggregate().name(), column.getCumulativeState());
         } else {
             earliestColumns.putIfAbsent(computation, column);
             if (bounds.getExtremeFrame() == null) {

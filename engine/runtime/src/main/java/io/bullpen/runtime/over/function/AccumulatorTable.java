@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a call with an {@link AggregateState} per key. Those of an unbounded frame are part of each checkpoint. */
-public final class AccumulatorTable extends FrameFunction {
+/** Computes a call with an {@link AggregateState} per key.  */
+final class AccumulatorTable extends FrameFunction implements CumulativeState {
     private final boolean unbounded;
     private final Supplier<AggregateState> factory;
     private final AggregateDefinition.ResultFunction<AggregateState> resultFunction;
@@ -41,6 +41,7 @@ public final class AccumulatorTable extends FrameFunction {
         resultBuffer = arguments.getFirst().bindVector(call.aggregate().type());
     }
 
+    @Override
     public void writeState(ByteWriter target, KeyChanges changes) {
         accumulatorBytes -= measureKeys(changes.keyIds(), changes.size());
         for (int keyId : changes.keyIds()) {
@@ -53,7 +54,7 @@ public final class AccumulatorTable extends FrameFunction {
         accumulatorBytes += measureKeys(changes.keyIds(), changes.size());
     }
 
-    /** Reads a snapshot or a delta. */
+    @Override
     public void readState(ByteReader source, KeyChanges changes) {
         for (int i = 0; i < changes.size(); i++) {
             AggregateState state = findAccumulator(changes.keyIds()[i]);
@@ -64,7 +65,7 @@ public final class AccumulatorTable extends FrameFunction {
         appendState(source, changes);
     }
 
-    /** Adds the states of a table that saw only later rows. */
+    @Override
     public void appendState(ByteReader source, KeyChanges changes) {
         accumulatorBytes -= measureKeys(changes.keyIds(), changes.size());
         for (int i = 0; i < changes.size(); i++) {

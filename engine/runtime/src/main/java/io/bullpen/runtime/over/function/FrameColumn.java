@@ -71,8 +71,8 @@ public final class FrameColumn implements ColumnReader {
     }
 
     /** Returns the state of a call with an unbounded frame. */
-    public AccumulatorTable getAccumulators() {
-        return (AccumulatorTable) function;
+    public CumulativeState getCumulativeState() {
+        return (CumulativeState) function;
     }
 
     /** Replaces the function if values or frames have outgrown it. It precedes each block. */
@@ -174,7 +174,7 @@ public final class FrameColumn implements ColumnReader {
         KeyRuns runs = keys.getRuns();
         if (!functionSawBlock && bounds.isUnbounded() && runResults.isEmpty()) {
             function.skipResults(bounds.describeBlock());
-        } else if (!functionSawBlock && function.tracksAnyKey()) {
+        } else if (!functionSawBlock && (bounds.isUnbounded() || function.tracksAnyKey())) {
             skipUnreadRuns(runs);
         }
         long rowCount = runs.getRowCount();

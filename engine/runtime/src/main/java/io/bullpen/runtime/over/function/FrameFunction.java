@@ -24,10 +24,12 @@ abstract class FrameFunction {
     /** Returns the fastest function for the values and frames so far. */
     static FrameFunction create(
             OverCall call, List<ArgumentValues> arguments, FrameBounds bounds, boolean sharesRecords) {
-        if (bounds.isUnbounded()) {
-            return new AccumulatorTable(call, arguments);
-        }
         ArgumentValues argument = arguments.getFirst();
+        if (bounds.isUnbounded()) {
+            return RunningExtreme.supportsCall(call.aggregate().function(), argument.getType())
+                    ? new RunningExtreme(call.aggregate().function(), argument)
+                    : new AccumulatorTable(call, arguments);
+        }
         ExtremeFrame extremeFrame = bounds.getExtremeFrame();
         if (extremeFrame != null) {
             return new DequeExtreme(argument, extremeFrame);

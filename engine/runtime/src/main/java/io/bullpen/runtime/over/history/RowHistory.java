@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowHistory {
     private static final int MIN_CAPACITY = 8;
 
+    /** Unlike a ROWS frame, the RANGE frame of a rare key stays short. */
+    private static final int MIN_RANGE_CAPACITY = 4;
+
     /** The hardware prefetches the rest of a longer range. */
     private static final int MAX_PREFETCHED_LINES = 8;
 
@@ -423,7 +426,10 @@ public final class RowHistory {
 
     /** Returns a power of two, or the largest capacity. */
     private int chooseCapacity(int size) {
-        return Math.min(maxCapacity, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(size - 1)));
+        return Math.min(
+                maxCapacity,
+                Math.max(
+                        retention.hasRange() ? MIN_RANGE_CAPACITY : MIN_CAPACITY, 2 * Integer.highestOneBit(size - 1)));
     }
 
     /** Writes the last {@code storedCounts[run]} values of each run before the head of its ring. */
