@@ -75,6 +75,8 @@ final class OperatorFormatter {
             case PhysicalOperator.RankFilter filter ->
                 "RankFilter limit=%d keys=%s order=%s"
                         .formatted(filter.limit(), formatExpressions(filter.keys()), formatSortKey(filter.sortKey()));
+            case PhysicalOperator.TileSort sort ->
+                "TileSort keys=" + formatExpressions(sort.keys().columns());
             case PhysicalOperator.LookupJoin join -> formatJoin(join);
             case PhysicalOperator.Exchange exchange ->
                 "Exchange routing=" + formatRouting(exchange)
@@ -257,7 +259,10 @@ final class OperatorFormatter {
                 order.keys().stream().map(this::formatExpression).toList());
         terms.add(order.tieBreakers().isEmpty() ? "event order" : "event time");
         order.tieBreakers().forEach(key -> terms.add(formatSortKey(key)));
-        return terms.toString();
+        return terms
+                + (order.clusters() == null
+                        ? ""
+                        : " cluster=" + formatExpressions(order.clusters().columns()));
     }
 
     private String formatSortKey(SortKey key) {

@@ -88,6 +88,22 @@ class SampledPlanningTest {
     }
 
     @Test
+    void routesFrameByKeyIfItsFrequentKeysCanBeSplit() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(2));
+
+        assertThat(chooseStrategy(FRAME_BY_NAME, statistics)).isEqualTo(Strategy.KEY);
+    }
+
+    @Test
+    void addsNoExchangeForSelectiveQueryBesideOneWithItsKey() {
+        StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(5000));
+        StandingQuery running = createQuery(FRAME_BY_NAME, Strategy.KEY);
+
+        assertThat(chooseStrategy(FRAME_BY_NAME + "WHERE name LIKE 'k123%' AND amount = 1", statistics, running))
+                .isEqualTo(Strategy.KEY);
+    }
+
+    @Test
     void runsSelectiveQueryInOneTask() {
         StreamStatistics statistics = sampleStream(1_000_000, _ -> random.nextInt(5000));
 

@@ -56,11 +56,13 @@ record BitField(long base, int bitCount, int wordIndex, int shift) {
 
     /** Returns true if the field of one of the words in {@code [start, end)} differs from {@code base}. */
     boolean hasSetBits(long[] words, int start, int end) {
-        long bits = 0;
+        long mask = getMask() << shift;
         for (int row = start; row < end; row++) {
-            bits |= words[row];
+            if ((words[row] & mask) != 0) {
+                return true;
+            }
         }
-        return ((bits >>> shift) & getMask()) != 0;
+        return false;
     }
 
     private long getMask() {

@@ -38,6 +38,12 @@ final class CodeMap {
     /** Replaces the sender's codes in {@code [start, end)} of {@code codes}. */
     void translateCodes(long[] codes, int start, int end) {
         int[] table = lowCodes;
+        if (highCodes.isEmpty()) {
+            for (int row = start; row < end; row++) {
+                codes[row] = table[(int) codes[row] + 1];
+            }
+            return;
+        }
         for (int row = start; row < end; row++) {
             int index = (int) codes[row] + 1;
             codes[row] = index < table.length ? table[index] : highCodes.get(index - 1);

@@ -9,6 +9,7 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
@@ -24,14 +25,18 @@ public final class ExchangeOperator implements Operator {
     private final boolean assignsSequences;
     private final ExchangeReceiver receiver;
 
-    /** Adds an exchange to {@code channel}, which has its input and its routing. */
-    public ExchangeOperator(PhysicalOperator.Exchange plan, RowChannel channel, BatchConsumer downstream) {
+    /** Adds an exchange to {@code channel}, which has its input and its routing. {@code clusters} are those of its order. */
+    public ExchangeOperator(
+            PhysicalOperator.Exchange plan,
+            RowChannel channel,
+            @Nullable KeyClusters clusters,
+            BatchConsumer downstream) {
         this.channel = channel;
         sendsRows = !channel.hasExchanges();
         sliced = plan.slicing() != null;
         splitsJoin = plan.splitsJoin();
         assignsSequences = plan.order() != null && !plan.order().tieBreakers().isEmpty();
-        receiver = channel.addExchange(plan, downstream);
+        receiver = channel.addExchange(plan, clusters, downstream);
     }
 
     public boolean hasSlices() {

@@ -8,8 +8,8 @@ import java.util.List;
 
 /** Emits the rows of a step in tiles. A tile has either only rows of split keys or none. */
 final class ExchangeReceiver {
-    /** All operators read the columns of a tile and what is derived from them, so those should fit the L2 cache. */
-    private static final int MAX_TILE_ROWS = Vector.BATCH_CAPACITY;
+    /** All operators read the columns of a tile and what is derived from them, so those should fit the L2 cache. But each tile also visits every operator. */
+    private static final int MAX_TILE_ROWS = 8192;
 
     /** An operator passes over the state of a tile's keys many times, so that state should fit the L2 cache and the TLB. */
     private static final int MAX_MEAN_TILE_KEYS = 2048;

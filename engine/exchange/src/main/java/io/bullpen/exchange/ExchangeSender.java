@@ -128,8 +128,7 @@ final class ExchangeSender {
             int[] laneStarts = Arrays.copyOfRange(starts, task * Lane.COUNT, (task + 1) * Lane.COUNT + 1);
             RowBlock block = new RowBlock(layout, words, laneStarts, stringStates);
             if (!route.outbox.tryShareRows(task, block)) {
-                long[] scratch = wordArrays.getArray(0, end - start);
-                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, scratch));
+                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, wordArrays));
             }
         }
     }

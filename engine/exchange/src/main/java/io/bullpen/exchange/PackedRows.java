@@ -6,15 +6,6 @@ record PackedRows(
         @SuppressWarnings("ArrayRecordComponent") long[] words) {
     /** Returns the rows at the indexes {@code rows}, which the caller no longer changes. */
     WordSource selectRows(int[] rows) {
-        int stride = layout.getWordCount();
-        return (wordIndex, firstRow, target, start, end) ->
-                gatherWords(words, stride, wordIndex, rows, firstRow - start, target, start, end);
-    }
-
-    private static void gatherWords(
-            long[] words, int stride, int wordIndex, int[] rows, int rowOffset, long[] target, int start, int end) {
-        for (int i = start; i < end; i++) {
-            target[i] = words[rows[rowOffset + i] * stride + wordIndex];
-        }
+        return (group, firstRow, start, end) -> group.gatherRows(this, rows, firstRow, start, end);
     }
 }

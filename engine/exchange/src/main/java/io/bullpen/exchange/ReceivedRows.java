@@ -80,8 +80,17 @@ final class ReceivedRows {
         return byteCount;
     }
 
-    /** Replaces the rows by those of {@code frames}. {@code sortColumns} are those that {@link #getAllRows} must hold. */
-    void loadFrames(List<StageChannel.Frame> frames, ChannelColumns channelColumns, ChannelColumns sortColumns) {
+    /**
+     * Replaces the rows by those of {@code frames}.
+     *
+     * @param tileColumns those of {@code channelColumns} that {@link #readTileColumn} must provide
+     * @param sortColumns those that {@link #getAllRows} must hold
+     */
+    void loadFrames(
+            List<StageChannel.Frame> frames,
+            ChannelColumns channelColumns,
+            ChannelColumns tileColumns,
+            ChannelColumns sortColumns) {
         List<SentBlock> blocks = frames.stream()
                 .map(frame -> new SentBlock(
                         frame.sender(),
@@ -95,7 +104,7 @@ final class ReceivedRows {
                 laneStarts[lane] += sent.block.laneStarts()[lane] - sent.block.laneStarts()[0];
             }
         }
-        RowLayout layout = uniteLayouts(blocks, channelColumns);
+        RowLayout layout = uniteLayouts(blocks, tileColumns);
         storage.reset(Math.multiplyExact(getRowCount(), layout.getWordCount()));
         rows = new PackedRows(layout, storage.getWords());
         for (int index : sortColumns.getIndexes()) {
@@ -105,13 +114,13 @@ final class ReceivedRows {
         for (int index : channelColumns.getStringIndexes()) {
             columns.get(index).tile.setDictionary(getStringDecoder(index).getDictionary());
         }
-        convertBlocks(blocks, channelColumns, sortColumns);
+        convertBlocks(blocks, channelColumns, tileColumns, sortColumns);
     }
 
     /** Makes the rows that {@code [start, end)} of {@code order} lists the current tile. */
     void selectTile(int[] order, int start, int end) {
         tileRowCount = end - start;
-        unpacker.selectRows(rows.selectRows(order), start, 0, tileRowCount);
+        unpacker.selectRows(rows.selectRows(order), rows.layout(), start, 0, tileRowCount);
         unpackedColumns.clear();
     }
 
@@ -125,9 +134,9 @@ final class ReceivedRows {
         return tile;
     }
 
-    private RowLayout uniteLayouts(List<SentBlock> blocks, ChannelColumns channelColumns) {
-        RowLayout layout = new RowLayout(channelColumns.getIndexLimit());
-        for (int index : channelColumns.getIndexes()) {
+    private RowLayout uniteLayouts(List<SentBlock> blocks, ChannelColumns tileColumns) {
+        RowLayout layout = new RowLayout(tileColumns.getIndexLimit());
+        for (int index : tileColumns.getIndexes()) {
             ColumnBounds bounds = new ColumnBounds();
             blocks.forEach(sent -> bounds.includeColumn(sent.block.layout().getColumn(index)));
             StringDecoder strings = columns.get(index).strings;
@@ -140,7 +149,11 @@ final class ReceivedRows {
         return layout;
     }
 
-    private void convertBlocks(List<SentBlock> blocks, ChannelColumns channelColumns, ChannelColumns sortColumns) {
+    private void convertBlocks(
+            List<SentBlock> blocks,
+            ChannelColumns channelColumns,
+            ChannelColumns tileColumns,
+            ChannelColumns sortColumns) {
         Vector[] chunk = columns.stream().map(Column::tile).toArray(Vector[]::new);
         int maxChunkRows = Math.max(MIN_CHUNK_ROWS, CHUNK_VALUES / (channelColumns.getIndexes().length + 1));
         int chunkStart = 0;
@@ -158,7 +171,7 @@ final class ReceivedRows {
                     start += count;
                     filledCount += count;
                     if (filledCount == chunkRows) {
-                        packer.packRows(chunk, channelColumns.getIndexes(), chunkRows, rows, chunkStart);
+                        packer.packRows(chunk, tileColumns.getIndexes(), chunkRows, rows, chunkStart);
                         for (int index : sortColumns.getIndexes()) {
                             getAllRows(index).appendRange(chunkStart, chunk[index], 0, chunkRows);
                         }
@@ -168,12 +181,12 @@ final class ReceivedRows {
                 }
             }
         }
-        unpacker.selectRows(null, 0, 0, 0);
+        unpacker.selectRows(null, rows.layout(), 0, 0, 0);
     }
 
     /** Writes the rows of a block from {@code firstRow} on to {@code [start, end)} of the chunk. */
     private void unpackBlock(SentBlock sent, int firstRow, int start, int end, ChannelColumns channelColumns) {
-        unpacker.selectRows(sent.block.words(), firstRow, start, end);
+        unpacker.selectRows(sent.block.words(), sent.block.layout(), firstRow, start, end);
         for (int index : channelColumns.getIndexes()) {
             Column column = columns.get(index);
             unpacker.unpackColumn(sent.block.layout().getColumn(index), column.tile);

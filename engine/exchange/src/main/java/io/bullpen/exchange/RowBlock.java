@@ -37,16 +37,17 @@ record RowBlock(RowLayout layout, WordSource words, int[] laneStarts, long[] str
         for (int word = 0; word < layout.getWordCount(); word++) {
             bytesByWord.add(source.readBytes(laneStarts[Lane.COUNT] * layout.getByteCount(word)));
         }
-        WordSource words = (word, firstRow, target, start, end) -> {
-            ByteSlice bytes = bytesByWord.get(word);
-            int width = layout.getByteCount(word);
-            decodeWords(bytes.array(), bytes.offset() + firstRow * width, width, target, start, end);
+        WordSource words = (group, firstRow, start, end) -> {
+            for (int word = group.getFirstWord(); word < group.getEndWord(); word++) {
+                ByteSlice bytes = bytesByWord.get(word);
+                int width = layout.getByteCount(word);
+                decodeWords(bytes.array(), bytes.offset() + firstRow * width, width, group.getArray(word), start, end);
+            }
         };
         return new RowBlock(layout, words, laneStarts, stringStates);
     }
 
-    /** {@code scratch} must have an element for each row. */
-    void writeFrame(ByteWriter target, ChannelColumns columns, long[] scratch) {
+    void writeFrame(ByteWriter target, ChannelColumns columns, WordArrays scratch) {
         for (int lane = 0; lane < Lane.COUNT; lane++) {
             target.writeVarint((long) laneStarts[lane + 1] - laneStarts[lane]);
         }
@@ -54,10 +55,11 @@ record RowBlock(RowLayout layout, WordSource words, int[] laneStarts, long[] str
         for (int index : columns.getStringIndexes()) {
             target.writeVarint(stringStates[index]);
         }
-        for (int word = 0; word < layout.getWordCount(); word++) {
-            if (layout.getByteCount(word) > 0) {
-                words.readWords(word, laneStarts[0], scratch, 0, getRowCount());
-                encodeWords(scratch, getRowCount(), layout.getByteCount(word), target);
+        for (int first = 0; first < layout.getWordCount(); first += WordGroup.MAX_SIZE) {
+            WordGroup group = new WordGroup(first, layout.getWordCount(), scratch, getRowCount());
+            words.readWords(group, laneStarts[0], 0, getRowCount());
+            for (int word = first; word < group.getEndWord(); word++) {
+                encodeWords(group.getArray(word), getRowCount(), layout.getByteCount(word), target);
             }
         }
     }

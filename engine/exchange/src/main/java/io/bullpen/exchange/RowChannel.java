@@ -26,9 +26,10 @@ public final class RowChannel implements StageChannel {
     private final RowRouter router;
     private final ReceivedRows received;
     private final ChannelColumns columns = new ChannelColumns();
+    private final ChannelColumns tileColumns = new ChannelColumns();
     private final ChannelColumns sortColumns = new ChannelColumns();
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new HashMap<>();
-    private final List<KeySorter> keySorters = new ArrayList<>();
+    private final List<KeyGrouper> groupers = new ArrayList<>();
     private final List<ExchangeReceiver> receivers = new ArrayList<>();
 
     /** Creates a channel that keeps each row in its task if {@code routing} is null. */
@@ -48,7 +49,7 @@ public final class RowChannel implements StageChannel {
 
     @Override
     public void receiveFrames(List<StageChannel.Frame> frames) {
-        received.loadFrames(frames, columns, sortColumns);
+        received.loadFrames(frames, columns, tileColumns, sortColumns);
         if (received.getRowCount() > 0) {
             sortersByTieBreakers.values().forEach(TimeSorter::beginStep);
             receivers.forEach(ExchangeReceiver::emitTiles);
@@ -59,9 +60,10 @@ public final class RowChannel implements StageChannel {
         return !receivers.isEmpty();
     }
 
-    ExchangeReceiver addExchange(PhysicalOperator.Exchange plan, BatchConsumer downstream) {
+    ExchangeReceiver addExchange(
+            PhysicalOperator.Exchange plan, @Nullable KeyClusters clusters, BatchConsumer downstream) {
         router.addSlicing(plan.slicing());
-        RowOrder order = plan.order() == null ? new ArrivalOrder(received) : createSorter(plan.order());
+        RowOrder order = plan.order() == null ? new ArrivalOrder(received) : createSorter(plan.order(), clusters);
         Lane splitLane = plan.slicing() == null ? Lane.OWNER_COPY : Lane.SLICE;
         receivers.add(new ExchangeReceiver(received, order, splitLane, downstream));
         return receivers.getLast();
@@ -81,6 +83,7 @@ public final class RowChannel implements StageChannel {
     /** Returns a reader of {@code column} in the current tile. */
     ColumnReader bindColumn(Expression column) {
         int index = addColumn(column);
+        tileColumns.addColumn(index, column.type());
         return () -> received.readTileColumn(index);
     }
 
@@ -89,16 +92,16 @@ public final class RowChannel implements StageChannel {
                 + sortersByTieBreakers.values().stream()
                         .mapToLong(TimeSorter::getBufferBytes)
                         .sum()
-                + keySorters.stream().mapToLong(KeySorter::getBufferBytes).sum()
+                + groupers.stream().mapToLong(KeyGrouper::getBufferBytes).sum()
                 + getCacheBytes();
     }
 
     long getCacheBytes() {
-        return keySorters.stream().mapToLong(KeySorter::getCacheBytes).sum();
+        return groupers.stream().mapToLong(KeyGrouper::getCacheBytes).sum();
     }
 
     void clearCaches() {
-        keySorters.forEach(KeySorter::clearCache);
+        groupers.forEach(KeyGrouper::clearCache);
     }
 
     private int addColumn(Expression column) {
@@ -113,13 +116,15 @@ public final class RowChannel implements StageChannel {
         return received.getAllRows(index);
     }
 
-    private RowOrder createSorter(PhysicalOperator.MergeOrder plan) {
-        keySorters.add(new KeySorter(
+    private RowOrder createSorter(PhysicalOperator.MergeOrder plan, @Nullable KeyClusters clusters) {
+        KeySorter sorter = new KeySorter(
                 received,
                 plan.keys().stream().map(this::bindSortColumn).toArray(Vector[]::new),
                 sortersByTieBreakers.computeIfAbsent(
                         plan.tieBreakers(),
-                        keys -> new TimeSorter(received, input.getWordSorter(), keys, this::bindSortColumn))));
-        return keySorters.getLast();
+                        keys -> new TimeSorter(received, input.getWordSorter(), keys, this::bindSortColumn)),
+                clusters);
+        groupers.add(sorter.getGrouper());
+        return sorter;
     }
 }

@@ -62,10 +62,6 @@ final class RowLayout {
         }
     }
 
-    int getColumnCount() {
-        return columns.length;
-    }
-
     int getWordCount() {
         return bitCountsByWord.size();
     }

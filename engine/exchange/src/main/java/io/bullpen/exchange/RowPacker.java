@@ -6,9 +6,6 @@ import java.util.Arrays;
 
 /** Converts columns to {@link PackedRows}. It fills each word of all rows in a vectorized loop, and then interleaves the words. */
 final class RowPacker {
-    /** The packed form of this many rows stays in the L1 cache while their words are interleaved. */
-    private static final int INTERLEAVED_ROWS = 512;
-
     private final WordArrays wordArrays;
     private long[] highWords = {};
 
@@ -26,12 +23,8 @@ final class RowPacker {
         for (int index : columnIndexes) {
             packColumn(columns[index], rowCount, layout.getColumn(index));
         }
-        for (int start = 0; start < rowCount; start += INTERLEAVED_ROWS) {
-            int end = Math.min(start + INTERLEAVED_ROWS, rowCount);
-            for (int word = 0; word < stride; word++) {
-                scatterWords(
-                        wordArrays.getArray(word, end), start, end, target.words(), firstRow * stride + word, stride);
-            }
+        for (int word = 0; word < stride; word += WordGroup.MAX_SIZE) {
+            new WordGroup(word, stride, wordArrays, rowCount).interleaveRows(rowCount, target, firstRow);
         }
     }
 
@@ -53,12 +46,6 @@ final class RowPacker {
     private void packValues(BitField field, long[] values, int rowCount) {
         if (field.bitCount() > 0) {
             field.packValues(values, 0, rowCount, wordArrays.getArray(field.wordIndex(), rowCount));
-        }
-    }
-
-    private static void scatterWords(long[] words, int start, int end, long[] target, int offset, int stride) {
-        for (int row = start; row < end; row++) {
-            target[offset + row * stride] = words[row];
         }
     }
 }

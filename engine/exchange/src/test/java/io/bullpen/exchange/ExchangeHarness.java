@@ -42,7 +42,10 @@ final class ExchangeHarness {
             };
             var shared = new ExchangeInput(column -> () -> input.get(columns.indexOf(column)), link, count);
             RowChannel channel = new RowChannel(plan.routing(), shared, link, index);
-            operator = new ExchangeOperator(plan, channel, this::receiveBatch);
+            KeyClusters clusters = plan.order() == null || plan.order().clusters() == null
+                    ? null
+                    : new KeyClusters(plan.order().keys(), plan.order().clusters(), (_, _) -> {});
+            operator = new ExchangeOperator(plan, channel, clusters, this::receiveBatch);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
 

@@ -13,6 +13,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
+import io.bullpen.plan.physical.PhysicalOperator.SortColumns;
 import io.bullpen.plan.physical.Routing;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -23,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,53 @@ class ExchangeOperatorTest {
             }
             assertThat(expectedByKey).isEmpty();
         }
+    }
+
+    @Test
+    void ordersKeysByTheirClusters() {
+        Random random = new Random(1);
+        var order =
+                new MergeOrder(List.of(NAME, NOTE), List.of()).withClusters(new SortColumns(List.of(NOTE), List.of()));
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, order), List.of(NOTE, TIME, SEQUENCE, NAME), 2);
+        for (int step = 1; step <= 3; step++) {
+            int nameCount = 1000 * step;
+            List<List<Object>> rows = LongStream.range(0, 5000)
+                    .mapToObj(offset -> createRow(
+                            "note" + random.nextInt(5),
+                            random.nextLong(100),
+                            offset,
+                            "name" + random.nextInt(nameCount)))
+                    .toList();
+            harness.sendBatch(step % 2, rows);
+
+            List<List<Object>> received = harness.finishStep().getFirst();
+
+            assertThat(IntStream.range(1, rows.size())
+                            .filter(row -> !received.get(row)
+                                    .getFirst()
+                                    .equals(received.get(row - 1).getFirst())))
+                    .hasSize(4);
+            assertThat(groupByKey(received.stream())).isEqualTo(groupByKey(sortByPosition(rows)));
+        }
+    }
+
+    @Test
+    void ordersRowsWithEqualTimesByPartitionAndOffset() {
+        var harness = new ExchangeHarness(
+                new Exchange(TO_FIRST_TASK, new MergeOrder(List.of(), List.of())), List.of(NAME, TIME, SEQUENCE), 3);
+        List<List<Object>> allRows = new ArrayList<>();
+        for (int fetch = 0; fetch < 3; fetch++) {
+            for (int partition : new int[] {5, 1, 3, 0, 4, 2}) {
+                List<List<Object>> rows = LongStream.range(fetch * 100L, fetch * 100L + 100)
+                        .mapToObj(offset -> createRow("a", offset % 7, Position.toSequence(partition, offset)))
+                        .toList();
+                harness.sendBatch(partition % 3, rows);
+                allRows.addAll(rows);
+            }
+        }
+
+        assertThat(harness.finishStep().getFirst())
+                .isEqualTo(sortByPosition(allRows).toList());
     }
 
     @Test
@@ -162,6 +212,10 @@ class ExchangeOperatorTest {
         harness.sendBatch(0, List.of(createRow("a")));
 
         assertThatThrownBy(harness::finishStep).hasMessage("task 0 has sent 1 strings, but 0 arrived");
+    }
+
+    private static Map<Object, List<List<Object>>> groupByKey(Stream<List<Object>> rows) {
+        return rows.collect(Collectors.groupingBy(row -> List.of(row.getFirst(), row.getLast())));
     }
 
     private static Stream<List<Object>> sortByPosition(List<List<Object>> rows) {

@@ -27,7 +27,7 @@ public final class CostModel {
     private static final double DECODE_NANOS = 10;
 
     private static final double JSON_DECODE_NANOS = 28;
-    private static final double FILTER_NANOS = 3;
+    private static final double FILTER_NANOS = 1;
     private static final double JOIN_NANOS = 15;
     /** Decoding and gathering a column after an exchange, and testing it once for all filters. */
     private static final double FILTERED_COLUMN_NANOS = 12;
@@ -35,6 +35,9 @@ public final class CostModel {
     private static final double ENCODE_NANOS = 40;
 
     private static final double SEND_NANOS = 20;
+
+    /** Listing a row for a further routing, which shares the packed rows and the strings of the first. */
+    private static final double ROUTE_NANOS = 14;
 
     /** Added for each doubling of the destinations, whose buffers and string codes compete for the cache. */
     private static final double FAN_OUT_NANOS = 5;
@@ -51,6 +54,12 @@ public final class CostModel {
 
     /** Updating a group or a frame that is in the cache. */
     private static final double UPDATE_NANOS = 6;
+
+    /** Replaces {@link #UPDATE_NANOS} for a pane whose rows are adjacent by key, and which reduces their runs under a mask. */
+    private static final double RUN_UPDATE_NANOS = 2;
+
+    /** Sorting a tile, and copying the columns that its panes read. */
+    private static final double TILE_SORT_NANOS = 25;
 
     private static final double FRAME_RESULT_NANOS = 6;
 
@@ -82,6 +91,12 @@ public final class CostModel {
 
     /** The joins and exchanges that reuse the lookups or the channel of an earlier node. */
     private final Set<String> reusingNodeIds = new HashSet<>();
+    /** The panes whose rows are adjacent by their keys. */
+    private final Set<String> runPaneIds = new HashSet<>();
+
+    /** The exchanges whose input an earlier one has packed. */
+    private final Set<String> packedInputNodeIds = new HashSet<>();
+
     /** For a filter after an exchange, the columns that no earlier filter of that exchange reads. */
     private final Map<String, Long> newColumnCountsByNodeId = new HashMap<>();
 
@@ -90,6 +105,7 @@ public final class CostModel {
         taskCount = statistics.taskCount();
         plan.nodes().forEach(this::collectSlicedNode);
         collectSharedWork(plan);
+        collectRunPanes(plan);
     }
 
     public static double estimateNanosPerEvent(PhysicalPlan plan, StreamStatistics statistics) {
@@ -153,9 +169,34 @@ public final class CostModel {
                 }
             } else if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
                 exchangeIds.add(node.id());
+                if (!sharedWork.add(node.getOnlyInputId())) {
+                    packedInputNodeIds.add(node.id());
+                }
                 if (!sharedWork.add(exchange.createChannelKey(node.getOnlyInputId()))) {
                     reusingNodeIds.add(node.id());
                 }
+            }
+        }
+    }
+
+    private void collectRunPanes(PhysicalPlan plan) {
+        Map<String, List<Expression>> runColumnsByNodeId = new HashMap<>();
+        for (PhysicalNode node : plan.nodes()) {
+            List<Expression> runColumns = node.inputIds().size() == 1
+                    ? runColumnsByNodeId.getOrDefault(node.getOnlyInputId(), List.of())
+                    : List.of();
+            switch (node.operator()) {
+                case PhysicalOperator.Exchange exchange
+                when exchange.order() != null ->
+                    runColumnsByNodeId.put(node.id(), exchange.order().listRunColumns());
+                case PhysicalOperator.TileSort sort ->
+                    runColumnsByNodeId.put(node.id(), sort.keys().columns());
+                case PhysicalOperator.RowWise _ -> runColumnsByNodeId.put(node.id(), runColumns);
+                case PhysicalOperator.PaneAggregate pane
+                when !pane.keys().isEmpty()
+                        && pane.keys().stream().allMatch(key -> runColumns.contains(key.expression())) ->
+                    runPaneIds.add(node.id());
+                default -> {}
             }
         }
     }
@@ -179,11 +220,13 @@ public final class CostModel {
             case PhysicalOperator.Scan(StreamTable table) ->
                 table.columns().size() * (table.format() == DataFormat.JSON ? JSON_DECODE_NANOS : DECODE_NANOS);
             case PhysicalOperator.LookupJoin _ when !reusing -> JOIN_NANOS;
+            case PhysicalOperator.TileSort _ -> TILE_SORT_NANOS;
             case PhysicalOperator.RowWise _, PhysicalOperator.RowNumber _ ->
                 FILTER_NANOS + newColumnCountsByNodeId.getOrDefault(node.id(), 0L) * FILTERED_COLUMN_NANOS;
             case PhysicalOperator.Exchange exchange ->
                 reusing ? REGROUP_NANOS : RECEIVE_NANOS + (exchange.order() == null ? 0 : SORT_NANOS);
             case PhysicalOperator.Over over -> UPDATE_NANOS + over.calls().size() * FRAME_RESULT_NANOS;
+            case PhysicalOperator.PaneAggregate _ when runPaneIds.contains(node.id()) -> RUN_UPDATE_NANOS;
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
             case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
@@ -204,22 +247,19 @@ public final class CostModel {
         return switch (node.operator()) {
             case PhysicalOperator.Exchange exchange ->
                 (input.groups() == null ? 1 : PARTIAL_WIDTH)
-                        * ((reusingNodeIds.contains(node.id()) ? 0 : inputRows * estimateSendNanos(exchange))
-                                + outputRows * rowNanos);
+                        * (inputRows * estimateSendNanos(node, exchange) + outputRows * rowNanos);
             case PhysicalOperator.Over over
             when slicedNodeIds.contains(node.id()) ->
                 inputRows * (rowNanos + TAIL_NANOS) + inputShare * estimateBoundaryNanos(over, input);
-            case PhysicalOperator.Over over ->
-                inputRows * rowNanos + inputShare * estimateGroupLoadNanos(over.keys(), input);
+            case PhysicalOperator.Over over -> inputRows * rowNanos + estimateGroupLoadNanos(over.keys(), input, share);
             case PhysicalOperator.WholeKey keyed ->
-                inputRows * rowNanos + inputShare * estimateGroupLoadNanos(keyed.keys(), input);
+                inputRows * rowNanos + estimateGroupLoadNanos(keyed.keys(), input, share);
             case PhysicalOperator.PaneAggregate pane
             when !pane.combining() ->
                 inputRows * rowNanos
                         + outputRows * PARTIAL_NANOS
-                        + inputShare
-                                * estimateGroupLoadNanos(
-                                        Objects.requireNonNull(output.groups()).keys(), input);
+                        + estimateGroupLoadNanos(
+                                Objects.requireNonNull(output.groups()).keys(), input, share);
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * rowNanos;
             case PhysicalOperator.Scan _,
@@ -230,7 +270,10 @@ public final class CostModel {
         };
     }
 
-    private double estimateSendNanos(PhysicalOperator.Exchange exchange) {
+    private double estimateSendNanos(PhysicalNode node, PhysicalOperator.Exchange exchange) {
+        if (packedInputNodeIds.contains(node.id())) {
+            return reusingNodeIds.contains(node.id()) ? 0 : ROUTE_NANOS;
+        }
         Routing routing = exchange.routing();
         int destinationCount = exchange.slicing() != null
                 ? taskCount
@@ -238,8 +281,13 @@ public final class CostModel {
         return SEND_NANOS + FAN_OUT_NANOS * Math.log(destinationCount) / Math.log(2);
     }
 
-    private double estimateGroupLoadNanos(List<Expression> keys, RowEstimate input) {
-        return estimator.countGroups(input, keys, STEP_NANOS) * GROUP_LOAD_NANOS / estimator.countEvents(STEP_NANOS);
+    private double estimateGroupLoadNanos(
+            List<Expression> keys, RowEstimate input, ToDoubleFunction<RowEstimate> share) {
+        double groupCount = estimator.countGroups(input, keys, STEP_NANOS);
+        return share.applyAsDouble(input.weighByGroups(groupCount))
+                * groupCount
+                * GROUP_LOAD_NANOS
+                / estimator.countEvents(STEP_NANOS);
     }
 
     private double estimateBoundaryNanos(PhysicalOperator.Over over, RowEstimate input) {

@@ -49,8 +49,8 @@ public final class RowEstimator {
         sourceColumns = table.columns().stream()
                 .<Expression>map(column -> new ColumnReference(column.name(), column.type()))
                 .toList();
-        RowEstimate source = new RowEstimate(
-                1, describeKeys(statistics.sample(), List.of()).busiestReaderShare(), true, statistics.sample(), null);
+        double readerShare = describeKeys(statistics.sample(), List.of()).busiestReaderShare();
+        RowEstimate source = new RowEstimate(1, readerShare, readerShare, true, statistics.sample(), null);
         estimatesByNodeId.put(plan.nodes().getFirst().id(), source);
         plan.nodes().stream()
                 .skip(1)
@@ -76,6 +76,10 @@ public final class RowEstimator {
                                         .sum(),
                         inputs.stream()
                                 .mapToDouble(RowEstimate::busiestShare)
+                                .max()
+                                .orElse(1.0 / statistics.taskCount()),
+                        inputs.stream()
+                                .mapToDouble(RowEstimate::evenShare)
                                 .max()
                                 .orElse(1.0 / statistics.taskCount()),
                         inputs.stream().allMatch(RowEstimate::atReaders),
@@ -129,6 +133,7 @@ public final class RowEstimator {
                     PhysicalOperator.Union _,
                     PhysicalOperator.ErrorFilter _,
                     PhysicalOperator.RankFilter _,
+                    PhysicalOperator.TileSort _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
                     SessionStarts _,
@@ -161,7 +166,7 @@ public final class RowEstimator {
     private RowEstimate applyExchange(PhysicalOperator.Exchange exchange, RowEstimate input) {
         Routing routing = exchange.routing();
         if (exchange.slicing() != null) {
-            return input.moveRows(1.0 / statistics.taskCount());
+            return input.moveRows(1.0 / statistics.taskCount(), 1.0 / statistics.taskCount());
         }
         if (routing == null) {
             // Rows stay in their readers, except those of split keys.
@@ -169,30 +174,30 @@ public final class RowEstimator {
                     ? new RowEstimate(
                             input.rowsPerEvent(),
                             reduceBySplitting(input.busiestShare(), readerCount),
+                            input.evenShare(),
                             true,
                             input.sample(),
                             null)
                     : input;
         }
         KeyDistribution distribution = describeKeys(input.sample(), routing.keys());
+        double evenShare = 1.0 / Math.min(statistics.taskCount(), routing.getMaxParallelism());
         if (input.groups() != null) {
             // A frequent key has no more aggregates than any other key that occurs in every task.
             double keyCount = distribution
                     .keyCount()
                     .applyAsDouble(input.sample().getSourceShare()
                             * countEvents(input.groups().spanNanos()));
-            return input.moveRows(
-                    1 / Math.clamp(keyCount, 1, Math.min(statistics.taskCount(), routing.getMaxParallelism())));
+            return input.moveRows(Math.max(evenShare, 1 / Math.max(1, keyCount)), evenShare);
         }
         double share = distribution.busiestOwnerShare();
         if (routing instanceof Routing.ByHash hash && hash.keyGroupCount() < KeyGroups.COUNT) {
             // The excess of the frequent keys is not split, and adds to the larger even share.
-            double evenShare = 1.0 / Math.min(hash.keyGroupCount(), statistics.taskCount());
-            return input.moveRows(Math.min(1, share - 1.0 / statistics.taskCount() + evenShare));
+            return input.moveRows(Math.min(1, share - 1.0 / statistics.taskCount() + evenShare), evenShare);
         }
         // A greater imbalance lasts only until a plan version splits the frequent keys.
         boolean splittable = !routing.keys().isEmpty() && sourceColumns.containsAll(routing.keys());
-        return input.moveRows(splittable ? reduceBySplitting(share, statistics.taskCount()) : share);
+        return input.moveRows(splittable ? reduceBySplitting(share, statistics.taskCount()) : share, evenShare);
     }
 
     private static double reduceBySplitting(double busiestShare, int taskCount) {
@@ -218,10 +223,12 @@ public final class RowEstimator {
     }
 
     private RowEstimate applyAggregation(RowEstimate.Groups groups, RowEstimate input, double maxOutputsPerInput) {
-        double rowsPerEvent = countGroups(input, groups.keys(), groups.spanNanos()) / countEvents(groups.periodNanos());
+        double groupCount = countGroups(input, groups.keys(), groups.spanNanos());
+        double rowsPerEvent = groupCount / countEvents(groups.periodNanos());
         return new RowEstimate(
                 Math.min(rowsPerEvent, input.rowsPerEvent() * maxOutputsPerInput),
-                input.busiestShare(),
+                input.weighByGroups(groupCount).busiestShare(),
+                input.evenShare(),
                 input.atReaders(),
                 input.sample(),
                 groups);

@@ -71,7 +71,7 @@ public final class PlanBuilder {
                 .values()
                 .forEach(combination -> combination.getNode().collectNodes(nodes));
         List<PhysicalNode> sliced = SlicePlanner.applySplits(DemandPushdown.insertFilters(nodes), choices.keySplits());
-        return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(sliced));
+        return new PhysicalPlan(ArrivalOrderPlanner.markOrderedAggregates(TileSortPlanner.insertSorts(sliced)));
     }
 
     private PlanNode addScan(StreamTable table) {

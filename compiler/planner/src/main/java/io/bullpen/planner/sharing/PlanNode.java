@@ -1,5 +1,6 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,14 @@ final class PlanNode {
     /** Returns the children that are exchanges. Those that merge by fewer keys are first, because their order suits more panes. */
     List<PlanNode> getExchanges() {
         return exchanges;
+    }
+
+    /** Returns a child exchange with the given properties, preferably one that merges by exactly {@code keys}. */
+    Optional<PlanNode> findExchange(Routing routing, @Nullable MergeOrder order, List<Expression> keys) {
+        return exchanges.stream()
+                .filter(exchange ->
+                        exchange.provided.findMismatch(routing, order).isEmpty())
+                .min(Comparator.comparing(exchange -> !exchange.mergesBy(keys)));
     }
 
     int countConsumers() {
@@ -160,6 +170,10 @@ final class PlanNode {
                         > 1;
     }
 
+    private boolean mergesBy(List<Expression> keys) {
+        return provided.order() != null && provided.order().keys().equals(keys);
+    }
+
     private int countOrderKeys() {
         return provided.order() == null
                 ? Integer.MAX_VALUE
@@ -172,11 +186,7 @@ final class PlanNode {
 
     /** An existing exchange is free, and the filters after it can be shared. */
     private PlanNode reuseExchange(Segment.Input required) {
-        return exchanges.stream()
-                .filter(exchange -> exchange.provided
-                        .findMismatch(required.placement(), required.order())
-                        .isEmpty())
-                .findFirst()
+        return findExchange(required.placement(), required.order(), required.keys())
                 .orElseGet(() -> enforceProperties(required.placement(), required.order()));
     }
 

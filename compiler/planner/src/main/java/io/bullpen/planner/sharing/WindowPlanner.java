@@ -115,9 +115,12 @@ final class WindowPlanner {
         });
         // Rows that are exchanged anyway cost less than partial aggregates that need an exchange of their own.
         Routing placement = segment.input().placement();
-        boolean rowsArePlaced = findExchange(source, placement).isPresent();
+        boolean rowsArePlaced = findExchange(source, segment.input()).isPresent();
         return matches.stream()
                 .filter(match -> match.determinesKeys(segment.input().keys()))
+                // A compound key has so many groups that combining them costs more than aggregating the rows again.
+                .filter(match ->
+                        match.keys.equals(segment.keys()) || match.keys.keys().size() <= 1)
                 .filter(match -> !rowsArePlaced
                         || match.keys.equals(segment.keys())
                         || placement.equals(match.pane.getNode().getProvided().routing()))
@@ -134,7 +137,7 @@ final class WindowPlanner {
         }
         RowPipeline.Split split = splitPipeline(segment, segment.keys());
         PlanNode rows = segment.twoPhase()
-                ? chooseLocation(source, split.before(), input.placement()).addPipeline(split.before())
+                ? chooseLocation(source, split.before(), input).addPipeline(split.before())
                 : source.addRoutedPipeline(split.before(), input);
         SharedPane pane = addPane(rows, segment.keys(), null);
         offerPane(pane, segment.keys(), new Rows(source.getId(), split.before()));
@@ -146,7 +149,8 @@ final class WindowPlanner {
      * not move, then one that routes by some of the keys, so that a group has one partial aggregate, and otherwise the one
      * with the most filters. Predicates, joins, arguments and key IDs are computed once for all operators at one location.
      */
-    private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Routing placement) {
+    private static PlanNode chooseLocation(PlanNode source, RowPipeline pipeline, Segment.Input input) {
+        Routing placement = input.placement();
         List<PhysicalOperator> operators = pipeline.listOperators();
         Stream<PlanNode> grouped = source.getExchanges().stream()
                 .filter(exchange -> exchange.getProvided()
@@ -156,17 +160,16 @@ final class WindowPlanner {
         Stream<PlanNode> filtered = source.getExchanges().stream()
                 .filter(exchange -> exchange.countConsumers() >= MIN_SHARING_CONSUMERS
                         || (!operators.isEmpty() && exchange.hasChild(operators.getFirst())));
-        return findExchange(source, placement)
+        return findExchange(source, input)
                 .or(() -> grouped.max(BY_CONSUMER_COUNT))
                 .or(() -> filtered.max(BY_CONSUMER_COUNT))
                 .orElse(source);
     }
 
-    private static Optional<PlanNode> findExchange(PlanNode source, Routing placement) {
-        return source.getExchanges().stream()
-                .filter(exchange -> !placement.keys().isEmpty()
-                        && placement.equals(exchange.getProvided().routing()))
-                .findFirst();
+    private static Optional<PlanNode> findExchange(PlanNode source, Segment.Input input) {
+        return input.placement().keys().isEmpty()
+                ? Optional.empty()
+                : source.findExchange(input.placement(), null, input.keys());
     }
 
     private static RowPipeline.Split splitPipeline(Segment.Aggregate segment, GroupKeys paneKeys) {

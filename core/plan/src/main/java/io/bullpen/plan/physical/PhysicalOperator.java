@@ -60,6 +60,19 @@ public sealed interface PhysicalOperator {
      */
     record RankFilter(List<Expression> keys, SortKey sortKey, int limit, long paneNanos) implements RowWise {}
 
+    /**
+     * Makes the rows of each batch with equal {@code keys} adjacent, and keeps their order. Unlike the other operators of its kind
+     * it changes the order between keys, so only panes and their filters follow it.
+     */
+    record TileSort(SortColumns keys) implements RowWise {}
+
+    /**
+     * Columns by which rows are brought together for speed alone, so that no result depends on it.
+     *
+     * @param joins supply the joined ones among {@code columns}, and remove no row
+     */
+    record SortColumns(List<Expression> columns, List<LookupJoin> joins) {}
+
     /** Has the meaning of the logical lookup join. */
     record LookupJoin(ReferenceTable table, List<Expression> keys, List<String> columnNames, boolean outer)
             implements RowWise {}
@@ -98,8 +111,26 @@ public sealed interface PhysicalOperator {
     /**
      * Rows with equal {@code keys} are adjacent within a step, and ordered by time and sequence. For window results,
      * {@code tieBreakers} replace the sequence, and the merge assigns increasing negative sequences.
+     *
+     * @param clusters if not null, columns that {@code keys} determine, and by which the keys follow one another
      */
-    record MergeOrder(List<Expression> keys, List<SortKey> tieBreakers) {}
+    record MergeOrder(
+            List<Expression> keys,
+            List<SortKey> tieBreakers,
+            @Nullable SortColumns clusters) {
+        public MergeOrder(List<Expression> keys, List<SortKey> tieBreakers) {
+            this(keys, tieBreakers, null);
+        }
+
+        /** Returns the columns that are constant within the rows of a key. */
+        public List<Expression> listRunColumns() {
+            return clusters == null ? keys : WholeKey.uniteLists(keys, clusters.columns());
+        }
+
+        public MergeOrder withClusters(SortColumns newClusters) {
+            return new MergeOrder(keys, tieBreakers, newClusters);
+        }
+    }
 
     /**
      * Appends one column per call. Requires the {@link MergeOrder} of {@code keys}, and preserves it.

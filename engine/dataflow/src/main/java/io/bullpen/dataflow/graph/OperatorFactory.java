@@ -8,7 +8,9 @@ import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeInput;
 import io.bullpen.exchange.ExchangeOperator;
+import io.bullpen.exchange.KeyClusters;
 import io.bullpen.exchange.RowChannel;
+import io.bullpen.exchange.TileSortOperator;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
@@ -17,6 +19,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageLink;
@@ -31,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of one graph, with the channels and tables that they share and the state that they inherit. */
 final class OperatorFactory {
@@ -79,7 +83,11 @@ final class OperatorFactory {
                         stages.getStage(input.getStageIndex())::getStep,
                         memory);
             case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(exchange, shareChannel(exchange, input, queries.listQueryIds(node)), downstream);
+                new ExchangeOperator(
+                        exchange,
+                        shareChannel(exchange, input, queries.listQueryIds(node)),
+                        createClusters(exchange.order()),
+                        downstream);
             case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
@@ -114,10 +122,35 @@ final class OperatorFactory {
                         checked, scope, output, queries.bindErrorListener(node, input, scope.getOriginScope(), true));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join ->
-                FilterOperator.ofJoin(
-                        join, state.lookupTables().computeIfAbsent(join.table(), this::loadTable), scope, output);
+            case PhysicalOperator.LookupJoin join -> createJoin(join, scope, output);
+            case PhysicalOperator.TileSort sort -> createTileSort(sort, scope, output);
         };
+    }
+
+    private Operator createJoin(PhysicalOperator.LookupJoin join, ExpressionScope input, ExpressionScope output) {
+        return FilterOperator.ofJoin(
+                join, state.lookupTables().computeIfAbsent(join.table(), this::loadTable), input, output);
+    }
+
+    /** Adds the columns of {@code join} to {@code scope}. The operator that would remove rows gets no input. */
+    private void bindJoinedColumns(PhysicalOperator.LookupJoin join, ExpressionScope scope) {
+        createJoin(join, scope, scope.deriveScope(scope));
+    }
+
+    private @Nullable KeyClusters createClusters(PhysicalOperator.@Nullable MergeOrder order) {
+        return order == null || order.clusters() == null
+                ? null
+                : new KeyClusters(order.keys(), order.clusters(), this::bindJoinedColumns);
+    }
+
+    /** The joins after the sort use its copies of the joined columns. */
+    private Operator createTileSort(PhysicalOperator.TileSort plan, ExpressionScope input, ExpressionScope output) {
+        plan.keys().joins().forEach(join -> bindJoinedColumns(join, input));
+        Operator sort = new TileSortOperator(plan, input, output);
+        for (PhysicalOperator.LookupJoin join : plan.keys().joins()) {
+            RowPipeline.listColumns(join).forEach(column -> output.defineColumn(column, sort.bindOutput(column)));
+        }
+        return sort;
     }
 
     private Operator addStatefulNode(

@@ -9,12 +9,14 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -118,6 +120,32 @@ class ReferenceEquivalenceTest {
         GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/selective-joins.sql"), 800);
         new GraphScenario(workload.withSecondStream(random), random).checkEngineOutput();
+    }
+
+    /** Each key has enough panes for a sort of its own, or for the clusters of the exchange by symbol. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void runsPanesOnSortedTiles(int seed, @TempDir Path directory) throws IOException {
+        StringBuilder script = new StringBuilder();
+        for (int index = 0; index < (seed % 2 == 0 ? 12 : 0); index++) {
+            script.append("""
+                    CREATE QUERY frame_%d AS SELECT LAG(price) OVER (PARTITION BY symbol ORDER BY trade_time) AS previous
+                    FROM trades WHERE trade_id %% 50 = %1$d;
+                    """.formatted(index));
+        }
+        List<String> keys = List.of("sector", "side", "sector, venue", "t.symbol, side", "t.symbol");
+        for (int index = 0; index < 50 * keys.size(); index++) {
+            script.append("""
+                    CREATE QUERY window_%d AS SELECT %s, SUM(quantity) AS volume, FIRST_VALUE(price) AS open_price, MAX(industry) AS last_industry
+                    FROM TABLE(TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '5' SECOND)) t
+                    %s JOIN symbols s ON t.symbol = s.symbol WHERE %s > %1$d GROUP BY %2$s, window_start, window_end;
+                    """.formatted(
+                            index,
+                            keys.get(index % keys.size()),
+                            seed % 3 == 0 ? "LEFT" : "",
+                            index % 3 == 0 ? "100000 / quantity" : "quantity"));
+        }
+        checkTradeQueries(Files.writeString(directory.resolve("panes.sql"), script), seed, 2000);
     }
 
     @Test

@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
         name = "bench-graph",
         sortOptions = false,
         abbreviateSynopsis = true,
-        description = "Measure the operators alone, in one thread and without Kafka.")
+        description = "Measure the operators alone, without Kafka.")
 public final class GraphBenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
@@ -66,6 +66,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--workers", description = "Number of workers. Only rows between two of them are encoded.")
     private int workerCount = 1;
 
+    @Option(names = "--threads", description = "Number of threads that run the tasks of a stage.")
+    private int threadCount = 1;
+
     @Option(names = "--rate", description = "Events per second of event time.")
     private long rate = Schedule.DEFAULT_RATE;
 
@@ -89,9 +92,10 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (workerCount < 1) {
+        if (workerCount < 1 || threadCount < 1) {
             throw new CommandLine.ParameterException(
-                    command.commandLine(), "--workers is " + workerCount + ", expected at least 1");
+                    command.commandLine(),
+                    "--workers is %d and --threads is %d; use at least 1 for each".formatted(workerCount, threadCount));
         }
         var settings = new GraphBenchmark.Settings(
                 directory,
@@ -106,6 +110,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 omitsStatistics,
                 taskCount,
                 workerCount,
+                threadCount,
                 rate,
                 stepMillis,
                 warmUpSeconds,

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ public final class GraphBenchmark {
             boolean omitsStatistics,
             int taskCount,
             int workerCount,
+            int threadCount,
             long rate,
             int stepMillis,
             int warmUpSeconds,
@@ -92,10 +95,16 @@ public final class GraphBenchmark {
         PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
-        GraphTasks tasks =
-                new GraphTasks(workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0));
-        runSteps(workload, tasks, createFeed(stream, settings.seed()))
-                .printReport(out, (double) settings.rate() * settings.measuredSeconds());
+        try (ExecutorService executor = Executors.newFixedThreadPool(settings.threadCount())) {
+            GraphTasks tasks = new GraphTasks(
+                    workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0), executor);
+            runSteps(workload, tasks, createFeed(stream, settings.seed()))
+                    .printReport(out, (double) settings.rate() * settings.measuredSeconds());
+            printMemory(out, tasks);
+        }
+    }
+
+    private static void printMemory(PrintWriter out, GraphTasks tasks) {
         MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
         memory.gc();
         out.printf(

@@ -16,18 +16,33 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
-/** Runs the graphs of all tasks in turn on the calling thread, and adds up what they cost and produce. */
+/** Runs the graphs of all tasks stage by stage, and adds up what they cost and produce. */
 final class GraphTasks {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final PlannedWorkload workload;
     private final PlanChoices choices;
+    private final Executor executor;
     private final List<TaskGraph> graphs = new ArrayList<>();
     private final List<DecodedRows> sources = new ArrayList<>();
 
-    GraphTasks(PlannedWorkload workload, PlanChoices choices, int taskCount, int workerCount, long startNanos) {
+    /** What one task produced in one stage. */
+    private record TimedOutput(TaskGraph.StageOutput output, long cpuNanos) {}
+
+    /** Creates the tasks. {@code executor} runs their stages, each on one thread. */
+    GraphTasks(
+            PlannedWorkload workload,
+            PlanChoices choices,
+            int taskCount,
+            int workerCount,
+            long startNanos,
+            Executor executor) {
+        this.executor = executor;
         this.workload = workload;
         this.choices = choices;
         PhysicalPlan plan = workload.buildPlan(startNanos, choices);
@@ -55,9 +70,7 @@ final class GraphTasks {
     void runStep(Step step, GraphTotals totals) {
         List<TaskGraph.StageOutput> outputs = List.of();
         for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
-            long startNanos = THREADS.getCurrentThreadCpuTime();
             outputs = runStage(stage, step, outputs, totals);
-            totals.addCpuTime("stage " + stage, THREADS.getCurrentThreadCpuTime() - startNanos);
             outputs.forEach(totals::addOutput);
         }
     }
@@ -90,14 +103,26 @@ final class GraphTasks {
 
     private List<TaskGraph.StageOutput> runStage(
             int stage, Step step, List<TaskGraph.StageOutput> sent, GraphTotals totals) {
-        List<TaskGraph.StageOutput> outputs = new ArrayList<>();
-        for (int task = 0; task < graphs.size(); task++) {
-            long startNanos = THREADS.getCurrentThreadCpuTime();
-            outputs.add(runTask(task, stage, step, sent));
-            totals.addTaskLoad(
-                    task, outputs.getLast().computedRowCount(), THREADS.getCurrentThreadCpuTime() - startNanos);
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<TimedOutput>> running = IntStream.range(0, graphs.size())
+                .mapToObj(task -> CompletableFuture.supplyAsync(() -> timeTask(task, stage, step, sent), executor))
+                .toList();
+        List<TimedOutput> results =
+                running.stream().map(CompletableFuture::join).toList();
+        totals.addElapsedTime(System.nanoTime() - startNanos);
+        totals.addCpuTime(
+                "stage " + stage,
+                results.stream().mapToLong(TimedOutput::cpuNanos).sum());
+        for (int task = 0; task < results.size(); task++) {
+            totals.addTaskLoad(task, results.get(task).output.computedRowCount(), results.get(task).cpuNanos);
         }
-        return outputs;
+        return results.stream().map(TimedOutput::output).toList();
+    }
+
+    private TimedOutput timeTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        TaskGraph.StageOutput output = runTask(task, stage, step, sent);
+        return new TimedOutput(output, THREADS.getCurrentThreadCpuTime() - startNanos);
     }
 
     private TaskGraph.StageOutput runTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {

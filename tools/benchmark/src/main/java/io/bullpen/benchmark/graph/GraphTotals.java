@@ -21,12 +21,17 @@ final class GraphTotals {
     private final LongSummaryStatistics checkpointBytes = new LongSummaryStatistics();
     private final Map<Integer, Long> rowCountsByTask = new HashMap<>();
     private final Map<Integer, Long> cpuNanosByTask = new TreeMap<>();
+    private long elapsedNanos;
     private long exchangeBytes;
     private long resultCount;
     private long checksum;
 
     void addCpuTime(String part, long nanos) {
         cpuNanosByPart.computeIfAbsent(part, _ -> new LongSummaryStatistics()).accept(nanos);
+    }
+
+    void addElapsedTime(long nanos) {
+        elapsedNanos += nanos;
     }
 
     void addTaskLoad(int task, long rowCount, long cpuNanos) {
@@ -64,6 +69,8 @@ final class GraphTotals {
                 .mapToLong(LongSummaryStatistics::getSum)
                 .sum();
         out.printf(Locale.ROOT, "%-11s %6.1f ns per event%n", "total", totalNanos / eventCount);
+        out.printf(
+                Locale.ROOT, "%-11s %6.1f ns per event, without checkpoints%n", "elapsed", elapsedNanos / eventCount);
         out.printf(
                 Locale.ROOT,
                 "busiest task: %.2f times the mean in rows, %.2f in CPU time (%.1f ns per event)%n",

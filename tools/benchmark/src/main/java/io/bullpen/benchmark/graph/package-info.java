@@ -1,2 +1,2 @@
-/** A benchmark of the operators alone, in one thread and without a log. */
+/** A benchmark of the operators alone, without a log. */
 package io.bullpen.benchmark.graph;
