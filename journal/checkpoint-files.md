@@ -1,0 +1,67 @@
+# The files of checkpoints
+
+## Problem
+
+At 2c594c4d a task serialized, compressed and committed its state on its own thread, and rewrote all of it in every six checkpoints,
+because Kafka deletes only a prefix. Task 0 deleted old files while a standby was reading them (N125). Kafka was the only store.
+[The manual](../docs/checkpoints.md) describes the result.
+
+## Pages get files of their own
+
+| option | verdict |
+| --- | --- |
+| New pages inside the state file | Least code. But a page that lives an hour would keep a snapshot that lives 30 s, and a restore would read that garbage. |
+| A file per log and checkpoint | A mix has hundreds of logs per task, so thousands of requests per second. |
+| **Files of up to 64 pages, shared by the logs of a stage** | Chosen. Pages that are not full go to a separate file, because the next checkpoint supersedes them. |
+
+A file is read whole, so a store needs no ranges and no multipart uploads, and one checksum covers it. A blob's checksum includes its key.
+
+Freezing visits every page and copies none: a median of 5 to 6 ms for 2 to 2.5 GB in one task. The first time, with every page new and the code not compiled, it
+took 40 to 58 ms. A checkpoint then had 1.006 times the appended bytes. **Above 4 GB per task, freezing exceeds 10 ms**; locations per range
+instead of per page would fix that. Taking a file's 4 MB from its pages stays on the task's thread, and took up to 5 to 18 ms.
+
+State on the heap still stops the thread: about 50 ms per task for 12 MB in mix 42864 at 300,000 events/s. Its profile is flat, with no method above 10%.
+Two ways to hide that were considered and not built. Checkpointing operators at different steps would give a checkpoint several positions, which
+every cut, suspension and recovery would have to know. Writing most of a delta in earlier steps gains at most half. Both would be deleted with the snapshots.
+
+## Cleaning
+
+A file is kept whole while one page of it lives. So a task retires files, whose pages the next checkpoint writes again, once its garbage exceeds
+its live pages plus 8 MB. In a blob store those are the sparsest files. In Kafka they are the oldest, and the garbage is estimated from
+offsets, because other tasks share the partition. The first idea counted only the task's own bytes; an idle task would then have kept a busy one's garbage forever.
+Page files take partitions 8 to 15, so up to eight tasks keep them apart from snapshots. A sliding log is never rewritten (`PageUploaderTest`).
+
+## Who deletes
+
+| option | verdict |
+| --- | --- |
+| Task 0, unless the catalog has a standby | It learns of the standby after the leader has chosen the checkpoint, so the race remains. |
+| A stored count per file | Every crash between a file and its count needs a repair. |
+| **The leader marks from the checkpoints in use, and sweeps** | Chosen. The leader also chooses each standby's checkpoint. A backup or a replica is one more root. |
+
+The hard part is an unreferenced file that belongs to the open checkpoint. Step numbers in names would identify those for blobs, but not for a Kafka partition
+without references. So the sweeper lists first and then reads the last checkpoint, and deletes the listed files only once a later checkpoint is complete.
+It must read the last checkpoint of **any** generation: a deposed leader that asked for its own generation's would get an older one, and delete live files.
+
+## Fetching on demand
+
+The plan was that an operator names its pages before a step. It cannot: a rare key reads its old chunk whenever its next row arrives. So a
+missing page blocks the task while its file is fetched, and a background fetch removes the missing pages in order. That needs a blocking
+call, which `BlobStore` has and the log has not, so a restore from Kafka reads all pages first. So does a standby, whose start is no longer protected after its takeover.
+
+## The URL is an option of each node
+
+Recording it in the catalog would rule out nodes that disagree, but not the more likely mistake, a directory that is not shared. Marker files would
+detect that one, at the price of a protocol across changes of leader. Instead a missing blob is no permanent failure: the dataflow waits for a node that has it, and says why.
+
+## Checkpoints by progress
+
+A recovery replays at the speed of the catch-up, so the clock already bounds its duration; progress bounds the event time that it covers.
+A checkpoint after each interval of event time would cost a fast backfill several times the 4% of today. It is due after two intervals, and
+never sooner than 2 s or the time in which the last one costs 4%.
+
+## Not built
+
+- `bullpen backup` and `restore` of a running cluster. The files need only a root in the catalog. The open question is what a restore may promise for result topics
+  and source offsets in another Kafka cluster.
+- Keeping files across a takeover, a rescale or a merge. Their pages are uploaded again, in the background.
