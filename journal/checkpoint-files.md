@@ -46,7 +46,8 @@ It must read the last checkpoint of **any** generation: a deposed leader that as
 ## Fetching on demand
 
 The plan was that an operator names its pages before a step. It cannot: a rare key reads its old chunk whenever its next row arrives. So a
-missing page blocks the task while its file is fetched, and a background fetch removes the missing pages in order. That needs a blocking
+missing page blocks the task while its file is fetched, and a background fetch removes the missing pages in order. In the first version that background
+stood still during the wait. But the first step reads the oldest chunk of every key, which can be in any file, so each wait now advances it. Blocking needs a blocking
 call, which `BlobStore` has and the log has not, so a restore from Kafka reads all pages first. So does a standby, whose start is no longer protected after its takeover.
 
 ## The URL is an option of each node

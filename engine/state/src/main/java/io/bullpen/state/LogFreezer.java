@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogFreezer {
     private static final int MAX_FILE_PAGES = 64;
 
+    /** Applies to small pages, because cleaning would rewrite smaller files again and again. */
+    private static final int MIN_FILE_BYTES = 1 << 20;
+
     private final StateStore store;
     private final boolean incremental;
     private final SequencedSet<PageFile> files = new LinkedHashSet<>();
@@ -105,6 +108,8 @@ public final class LogFreezer {
     }
 
     private PageFile selectFile(@Nullable PageFile open, int pageBytes) {
-        return open != null && open.getFrozenBytes() < MAX_FILE_PAGES * pageBytes ? open : store.createPageFile();
+        return open != null && open.getFrozenBytes() < Math.max(MIN_FILE_BYTES, MAX_FILE_PAGES * pageBytes)
+                ? open
+                : store.createPageFile();
     }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogFreezerTest {
     private static final int ACCOUNT_BYTES = 1 << 18;
     private static final int PAGE_BYTES = 1 << 8;
+    private static final int FILE_BYTES = 1 << 20;
 
     /** The stored files of the current store, by number. */
     private Map<Integer, ByteSlice> storedFiles = new HashMap<>();
@@ -60,12 +61,12 @@ class LogFreezerTest {
     void uploadsOnlyNewPagesAndTheTail() {
         try (StateStore store = createStore()) {
             StateLog log = store.createLog();
-            log.appendBytes(new byte[1000 * PAGE_BYTES + 10], 0, 1000 * PAGE_BYTES + 10);
-            assertThat(writeCheckpoint(store, log)).isEqualTo(1000 * PAGE_BYTES + 10);
+            log.appendBytes(new byte[5 * FILE_BYTES + 10], 0, 5 * FILE_BYTES + 10);
+            assertThat(writeCheckpoint(store, log)).isEqualTo(5 * FILE_BYTES + 10);
             assertThat(writeCheckpoint(store, log)).isZero();
 
             log.appendBytes(new byte[3 * PAGE_BYTES], 0, 3 * PAGE_BYTES);
-            log.truncateBefore(900 * PAGE_BYTES);
+            log.truncateBefore(3 * FILE_BYTES);
             assertThat(writeCheckpoint(store, log)).isEqualTo(3 * PAGE_BYTES + 10);
             assertThat(storedFiles).hasSize(4);
         }
@@ -76,14 +77,14 @@ class LogFreezerTest {
         try (StateStore writer = createStore();
                 StateStore reader = createStore()) {
             StateLog log = writer.createLog();
-            log.appendBytes(new byte[1000 * PAGE_BYTES], 0, 1000 * PAGE_BYTES);
+            log.appendBytes(new byte[5 * FILE_BYTES], 0, 5 * FILE_BYTES);
             LogFreezer freezer = LogFreezer.forCheckpoint(writer);
             ByteSlice logDirectory = freezer.freezeLogs(List.of(log));
             uploadFiles(freezer);
 
             StateLog restored = restoreLog(reader, logDirectory);
-            restored.truncateBefore(500 * PAGE_BYTES);
-            restored.readBytes(600 * PAGE_BYTES, new byte[2 * PAGE_BYTES], 0, 2 * PAGE_BYTES);
+            restored.truncateBefore(FILE_BYTES + 1);
+            restored.readBytes(3 * FILE_BYTES, new byte[2 * PAGE_BYTES], 0, 2 * PAGE_BYTES);
             assertThat(writeCheckpoint(reader, restored)).isZero();
             assertThat(fetchCount).isEqualTo(1);
         }

@@ -21,7 +21,8 @@ public final class SimulatedBlobStore {
     private long slowUntilMillis;
     private long fullUntilMillis;
     private long unreachableUntilMillis;
-    private long writtenBytes;
+
+    private List<String> unreadableKeys = List.of();
 
     public SimulatedBlobStore(Simulator simulator) {
         this.simulator = simulator;
@@ -34,10 +35,6 @@ public final class SimulatedBlobStore {
     /** Returns the contents by key, which a test may change. */
     public NavigableMap<String, byte[]> getBlobs() {
         return blobs;
-    }
-
-    public long getWrittenBytes() {
-        return writtenBytes;
     }
 
     /** Delays each background call by up to {@code delayMillis}. */
@@ -53,6 +50,11 @@ public final class SimulatedBlobStore {
 
     public void disconnect(long durationMillis) {
         unreachableUntilMillis = simulator.getElapsedMillis() + durationMillis;
+    }
+
+    /** Makes reads of {@code keys}, and of no others, fail. */
+    public void refuseReads(List<String> keys) {
+        unreadableKeys = keys;
     }
 
     private void checkConnection() throws IOException {
@@ -95,12 +97,14 @@ public final class SimulatedBlobStore {
                 throw new IOException("the simulated store is full");
             }
             blobs.put(key, bytes.copyBytes());
-            writtenBytes += bytes.length();
         }
 
         @Override
         public ByteSlice readBlob(String key) throws IOException {
             checkConnection();
+            if (unreadableKeys.contains(key)) {
+                throw new IOException("the simulated store refuses to read " + key);
+            }
             byte[] bytes = blobs.get(key);
             if (bytes == null) {
                 throw new NoSuchFileException(key);

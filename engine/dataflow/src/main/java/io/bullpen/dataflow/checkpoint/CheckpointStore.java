@@ -177,7 +177,7 @@ public final class CheckpointStore {
                             if (storage.blobs() == null) {
                                 return loader.loadPages();
                             }
-                            loader.loadPagesOnDemand();
+                            loader.loadPagesOnDemand(storage.blobs());
                             return CompletableFuture.allOf();
                         },
                         scope)

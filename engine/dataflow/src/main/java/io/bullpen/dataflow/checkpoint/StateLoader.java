@@ -6,6 +6,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.state.PageFile;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 
 /** Loads what one task wrote for a checkpoint: first its state files, and then the pages of its logs. */
 final class StateLoader {
@@ -59,18 +59,17 @@ final class StateLoader {
 
     /** Loads all pages, before any is used. */
     CompletableFuture<Void> loadPages() {
-        return readPageFiles((file, bytes) -> StoredState.allocatePages(
-                () -> {
-                    file.loadPages(bytes);
-                    return file;
-                },
-                taskStates));
+        return Pipeline.transferAll(
+                scope,
+                List.copyOf(pageFiles.keySet()),
+                reader.countConcurrentReads(List.copyOf(pageFiles.values())),
+                this::loadPageFile,
+                _ -> {});
     }
 
-    /** Loads the pages in the background, oldest first, and each at once when it is needed. They must be in the blob store. */
-    void loadPagesOnDemand() {
-        pageFiles.forEach((file, stored) -> file.setSource(() -> reader.readBytesBlocking(stored)));
-        scope.whenDone(readPageFiles(PageFile::loadPages), _ -> {});
+    /** Loads the pages while they are used. They must be in {@code blobs}. */
+    void loadPagesOnDemand(BlobStore blobs) {
+        new PageFetcher(scope, reader, blobs.getExecutor(), pageFiles).start();
     }
 
     private CompletableFuture<Void> readChain(List<StateFile> files) {
@@ -94,23 +93,18 @@ final class StateLoader {
         }
     }
 
-    private CompletableFuture<Void> readPageFiles(BiConsumer<PageFile, ByteSlice> loader) {
-        return Pipeline.transferAll(
-                scope,
-                List.copyOf(pageFiles.keySet()),
-                reader.countConcurrentReads(List.copyOf(pageFiles.values())),
-                file -> readPageFile(file).thenAcceptAsync(bytes -> loader.accept(file, bytes), scope),
-                _ -> {});
-    }
-
-    /** A file whose pages have all been discarded may have been deleted. */
-    private CompletableFuture<ByteSlice> readPageFile(PageFile file) {
-        CompletableFuture<ByteSlice> unused = CompletableFuture.completedFuture(ByteSlice.EMPTY);
-        return file.hasMissingPages()
-                ? reader.readBytes(Objects.requireNonNull(pageFiles.get(file)))
-                        .exceptionallyComposeAsync(
-                                failure -> file.hasMissingPages() ? CompletableFuture.failedFuture(failure) : unused,
-                                scope)
-                : unused;
+    private CompletableFuture<PageFile> loadPageFile(PageFile file) {
+        if (!file.hasMissingPages()) {
+            return CompletableFuture.completedFuture(file);
+        }
+        return reader.readBytes(Objects.requireNonNull(pageFiles.get(file)))
+                .thenApplyAsync(
+                        bytes -> StoredState.allocatePages(
+                                () -> {
+                                    file.loadPages(bytes);
+                                    return file;
+                                },
+                                taskStates),
+                        scope);
     }
 }
