@@ -44,6 +44,8 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -102,6 +104,11 @@ public final class KafkaLogService implements LogService {
     private final HttpRegistryTransport registryTransport;
     private final TableAccess tableAccess;
     private final PagePool pagePool = new PagePool();
+
+    /** At most one per writer. They are not virtual, because nothing would preempt them in favor of a session. */
+    private final Executor compressionThreads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("compression-", 0).factory());
+
     private final Set<BrokerSession> sessions = ConcurrentHashMap.newKeySet();
     private final Queue<BrokerSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
     private final BrokerHealth health;
@@ -370,7 +377,7 @@ public final class KafkaLogService implements LogService {
                 "open the writer \"%s\"".formatted(transactionalId),
                 WRITER_BATCH_BYTES,
                 retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
-                (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
+                (session, encoder) -> new KafkaLogWriter(session, encoder, compressionThreads, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes each commit as one Kafka transaction. */
@@ -24,6 +26,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
     private final CommitFence fence;
     private final String commitAction;
+    private final Executor compressionThreads;
     private ProducerIdentity producer;
     private boolean epochUsed;
 
@@ -39,8 +42,9 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private CompletableFuture<?> preparation = CompletableFuture.allOf();
 
     /** Fences earlier writers. Runs on the session's thread. */
-    KafkaLogWriter(BrokerSession session, BatchEncoder encoder, String transactionalId) {
+    KafkaLogWriter(BrokerSession session, BatchEncoder encoder, Executor compressionThreads, String transactionalId) {
         super(session, encoder);
+        this.compressionThreads = compressionThreads;
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
         fence = new CommitFence(session, coordinator);
@@ -49,15 +53,29 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
 
     @Override
     public CompletableFuture<?> append(List<RecordChunk> chunks) {
-        BatchSet batches = encoder.encodeChunks(chunks);
-        return submitPrepared(() -> writePart(batches, /* hasSeveralParts= */ true))
-                .whenComplete((_, _) -> batches.close());
+        return submitPart(
+                chunks, CompletableFuture.completedFuture(encoder.encodeChunks(chunks)), /* commits= */ false);
     }
 
     @Override
     public CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks) {
-        BatchSet batches = encoder.encodeChunks(chunks);
-        return submitTransaction(() -> writeTransaction(batches)).whenComplete((_, _) -> batches.close());
+        return submitPart(chunks, CompletableFuture.completedFuture(encoder.encodeChunks(chunks)), /* commits= */ true);
+    }
+
+    /** The transaction begins meanwhile, which takes a replicated write. */
+    @Override
+    public Write startWrite(List<RecordChunk> chunks, boolean commits) {
+        CompletableFuture<Void> copied = new CompletableFuture<>();
+        CompletableFuture<BatchSet> batches = CompletableFuture.supplyAsync(
+                        () -> encoder.encodeChunks(chunks), compressionThreads)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        copied.complete(null);
+                    } else {
+                        copied.completeExceptionally(failure);
+                    }
+                });
+        return new Write(copied, submitPart(chunks, batches, commits));
     }
 
     @Override
@@ -97,8 +115,23 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         return producer;
     }
 
-    private Map<LogPartition, OffsetRange> writeTransaction(BatchSet batches) {
-        Map<LogPartition, OffsetRange> offsets = writePart(batches, /* hasSeveralParts= */ false);
+    private CompletableFuture<Map<LogPartition, OffsetRange>> submitPart(
+            List<RecordChunk> chunks, CompletableFuture<BatchSet> batches, boolean commits) {
+        Set<LogPartition> partitions = chunks.stream()
+                .filter(chunk -> chunk.records().length() > 0)
+                .map(RecordChunk::partition)
+                .collect(Collectors.toSet());
+        var written = commits
+                ? submitTransaction(() -> writeTransaction(partitions, batches))
+                : submitPrepared(() -> writePart(partitions, batches, /* hasSeveralParts= */ true));
+        return written.whenComplete((_, _) -> {
+            var _ = batches.thenAccept(BatchSet::close);
+        });
+    }
+
+    private Map<LogPartition, OffsetRange> writeTransaction(
+            Set<LogPartition> partitions, CompletableFuture<BatchSet> batches) {
+        Map<LogPartition, OffsetRange> offsets = writePart(partitions, batches, /* hasSeveralParts= */ false);
         // The coordinator refuses to commit a transaction without partitions.
         if (sender != null) {
             sender = null;
@@ -110,8 +143,8 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         return offsets;
     }
 
-    private Map<LogPartition, OffsetRange> writePart(BatchSet batches, boolean hasSeveralParts) {
-        Set<LogPartition> partitions = Set.copyOf(batches.getBatches().keySet());
+    private Map<LogPartition, OffsetRange> writePart(
+            Set<LogPartition> partitions, CompletableFuture<BatchSet> batches, boolean hasSeveralParts) {
         if (partitions.isEmpty()) {
             return Map.of();
         }
@@ -126,7 +159,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
             coordinator.addPartitions(producer, partitions);
         }
         openPartitions.addAll(partitions);
-        return sender.sendBatches(batches.getBatches());
+        return sender.sendBatches(batches.join().getBatches());
     }
 
     private boolean addsPartitions() {

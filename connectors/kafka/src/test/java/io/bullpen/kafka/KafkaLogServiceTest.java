@@ -25,6 +25,7 @@ import io.bullpen.environment.log.RecordChunk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +169,23 @@ class KafkaLogServiceTest {
                 .isEqualTo(expected);
         assertThat(ranges)
                 .containsExactly(new OffsetRange(0, 1), new OffsetRange(2, 30_002), new OffsetRange(30_003, 30_068));
+    }
+
+    @Test
+    void readsNoChunkOfABackgroundWriteAfterItIsCopied() {
+        LogPartition partition = cluster.createPartition("background");
+        LogWriter writer = log.openWriter("background").join();
+        List<String> values = List.of("first".repeat(400_000), "second".repeat(400_000));
+
+        for (String value : values) {
+            RecordChunk chunk = encodeValues(partition, List.of(value));
+            LogWriter.Write write = writer.startWrite(List.of(chunk), value.equals(values.getLast()));
+            write.copied().join();
+            Arrays.fill(chunk.records().array(), (byte) 0);
+            write.written().join();
+        }
+
+        assertThat(cluster.readValues(partition)).isEqualTo(values);
     }
 
     @Test

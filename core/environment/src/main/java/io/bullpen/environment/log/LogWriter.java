@@ -4,8 +4,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Writes transactions, one at a time. It copies the bytes of the chunks before a call returns. */
+/** Writes transactions, one at a time. Only {@link #startWrite} reads its chunks after it has returned. */
 public interface LogWriter extends AutoCloseable {
+    /** The bytes of the chunks must not change until {@code copied} completes. It fails before {@code written} does. */
+    record Write(CompletableFuture<Void> copied, CompletableFuture<?> written) {}
+
     /** Appends {@code chunks} to a transaction that is too large for one call. The next {@link #commit} ends it. */
     CompletableFuture<?> append(List<RecordChunk> chunks);
 
@@ -16,6 +19,14 @@ public interface LogWriter extends AutoCloseable {
      * @return for each partition, a range that contains the records of {@code chunks}
      */
     CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks);
+
+    /**
+     * Is {@link #commit} if {@code commits}, and otherwise {@link #append}, but may copy and compress on another thread. No
+     * other call may follow before the write has ended.
+     */
+    default Write startWrite(List<RecordChunk> chunks, boolean commits) {
+        return new Write(CompletableFuture.allOf(), commits ? commit(chunks) : append(chunks));
+    }
 
     /** Commits a transaction without records, which extends {@code partition} by one offset. No byte quota delays it. */
     CompletableFuture<Void> commitMarker(LogPartition partition);

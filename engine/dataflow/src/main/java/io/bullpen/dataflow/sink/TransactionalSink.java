@@ -248,15 +248,13 @@ public final class TransactionalSink implements TaskSink {
             pages.add(chunk.records());
             byteCount += chunk.records().getLength();
         }
-        try {
-            if (!chunks.isEmpty()) {
-                return writer.append(part).thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
-            }
+        boolean commits = chunks.isEmpty();
+        if (commits) {
             part.add(progress);
-            return writer.commit(part);
-        } finally {
-            pages.forEach(Page::release);
         }
+        LogWriter.Write write = writer.startWrite(part, commits);
+        scope.whenDone(write.copied(), _ -> pages.forEach(Page::release));
+        return commits ? write.written() : write.written().thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
     }
 
     private void addChunk(PendingChunk chunk) {
