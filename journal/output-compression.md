@@ -65,3 +65,9 @@ all matches without branches before writing them was 10% slower.
 I trusted the Zen 5 figures, and expected 7% of the worker. On Zen 3, with four clusters side by side, compression took 7.9 to 8.9 s of samples against 9.0 and 9.1,
 and 15.4 and 15.6 against 15.8 with JSON. A likely reason is that it trades mispredicted branches for instructions, which a busy sibling vCPU makes
 dearer. One percent does not pay for 8 to 36% more bytes and a codec of our own.
+
+## Off the task threads
+
+A writer compressed a whole commit on its task's thread, so the next step of every task waited for it. It now runs on a thread of the Kafka client, while the
+request that begins the transaction is under way. The sink releases a chunk's page when it has been copied, and not when the commit ends, so no more output is in memory.
+The client's virtual threads would have needed no pool, but nothing preempts one, so on a node with one core the fetches would wait instead.
