@@ -6,6 +6,7 @@ import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogException.Reason;
+import io.bullpen.environment.log.LogLoopback;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.LogService;
@@ -19,6 +20,7 @@ import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.environment.log.WriterIdParser;
 import io.bullpen.kafka.batch.BatchCursor;
 import io.bullpen.kafka.batch.BatchEncoder;
+import io.bullpen.kafka.batch.BatchLoopback;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.kafka.client.BrokerHealth;
 import io.bullpen.kafka.client.BrokerSession;
@@ -331,6 +333,11 @@ public final class KafkaLogService implements LogService {
     @Override
     public RecordCursor openEncodedBatch(ByteSlice bytes) {
         return BatchCursor.openEncodedBatch(bytes);
+    }
+
+    @Override
+    public LogLoopback createLoopback() {
+        return new BatchLoopback(pagePool, compression);
     }
 
     @Override

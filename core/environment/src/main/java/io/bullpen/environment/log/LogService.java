@@ -85,6 +85,10 @@ public interface LogService extends AutoCloseable {
         throw new UnsupportedOperationException("this log has no compressed batches");
     }
 
+    default LogLoopback createLoopback() {
+        throw new UnsupportedOperationException("this log has no compressed batches");
+    }
+
     /** Returns true if a byte quota has recently delayed a fetch of any reader of this service. */
     boolean isFetchQuotaExceeded();
 

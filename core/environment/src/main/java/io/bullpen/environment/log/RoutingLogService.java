@@ -64,6 +64,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public LogLoopback createLoopback() {
+        return home.createLoopback();
+    }
+
+    @Override
     public boolean isRequestQuotaExceeded() {
         return home.isRequestQuotaExceeded();
     }

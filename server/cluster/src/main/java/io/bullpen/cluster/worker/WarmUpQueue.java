@@ -2,11 +2,11 @@ package io.bullpen.cluster.worker;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.dataflow.host.PlanWarmer;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.warmup.PlanWarmer;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.state.MemoryAccount;
 import java.util.HashMap;
@@ -79,8 +79,14 @@ final class WarmUpQueue {
                     && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT
                     && memory.getFreeBytes() > memory.getLimitBytes() / 2;
             if (isUseful.getAsBoolean()) {
-                long rowCount = new PlanWarmer(host.getPlanCache(), catalog, dataflow, pages)
-                        .runSteps(thread.getEpochNanos(), isUseful);
+                long rowCount = new PlanWarmer(
+                                host.getPlanCache(),
+                                catalog,
+                                dataflow,
+                                host.getLog().createLoopback(),
+                                host.getSettings(),
+                                pages)
+                        .runSteps(thread, isUseful);
                 LOGGER.info(
                         "Warmed dataflow {} with {} result rows in {} ms",
                         dataflow.id(),

@@ -3,10 +3,17 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.dataflow.host.PlanCache;
-import io.bullpen.dataflow.host.PlanWarmer;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.dataflow.warmup.PlanWarmer;
+import io.bullpen.kafka.batch.BatchLoopback;
+import io.bullpen.kafka.batch.PagePool;
+import io.bullpen.simulation.SimulatedProcess;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanWarmerTest extends ClusterFixture {
@@ -24,6 +31,21 @@ class PlanWarmerTest extends ClusterFixture {
         assertThat(countWarmUpRows(/* stepCount= */ 10)).isGreaterThan(1000);
     }
 
+    /** A computed column keeps the last table from being encoded. */
+    @ParameterizedTest
+    @CsvSource({"json, ''", "avro, ''", "json, 'doubled AS 2 * i,'"})
+    void passesEveryRowOfEveryTypeToThePlan(String format, String computedColumn) {
+        startClusterWithoutQuery("off");
+        log.ensureTopic("typed", 1);
+        execute("""
+                CREATE TABLE typed (b BOOLEAN, i INT NOT NULL, l BIGINT, d DOUBLE, n DECIMAL(3, 2), w DECIMAL(38, 10), s VARCHAR, %s
+                  t TIMESTAMP(6), WATERMARK FOR t AS t - INTERVAL '1' SECOND) WITH ('topic' = 'typed', 'format' = '%s')
+                """.formatted(computedColumn, format));
+        execute("CREATE QUERY warmed AS SELECT * FROM typed");
+
+        assertThat(countWarmUpRows(/* stepCount= */ 2)).isEqualTo(2 * 3 * 8 * 1024);
+    }
+
     private long countWarmUpRows(int stepCount) {
         AtomicInteger remainingCount = new AtomicInteger(stepCount);
         try (PageStore pages = PageStore.createUnlimited()) {
@@ -31,8 +53,11 @@ class PlanWarmerTest extends ClusterFixture {
                             new PlanCache(),
                             getCatalog(),
                             getProgress("warmed").progress().dataflow(),
+                            new BatchLoopback(new PagePool(), CompressionType.LZ4),
+                            TaskSettings.forHeap(1 << 28, Path.of("unused")),
                             pages)
-                    .runSteps(0, () -> remainingCount.getAndDecrement() > 0);
+                    .runSteps(
+                            new SimulatedProcess(simulator).createThread(), () -> remainingCount.getAndDecrement() > 0);
         }
     }
 }

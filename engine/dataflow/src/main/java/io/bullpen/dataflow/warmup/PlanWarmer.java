@@ -1,4 +1,4 @@
-package io.bullpen.dataflow.host;
+package io.bullpen.dataflow.warmup;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
@@ -6,9 +6,14 @@ import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.dataflow.source.LoopbackSource;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.log.LogLoopback;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
@@ -19,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,42 +34,63 @@ import java.util.stream.Stream;
  */
 public final class PlanWarmer {
     private static final long LATEST_NANOS = Long.MAX_VALUE - 1;
-    /** Two tasks are enough to encode and merge the rows of an exchange. */
-    private static final int TASK_COUNT = 2;
+    /** The first two count as tasks of one worker, so that an exchange both shares and encodes rows. */
+    private static final int TASK_COUNT = 3;
 
-    private static final int STEP_COUNT = 200;
+    private static final int STEP_COUNT = 130;
     private static final int STEPS_PER_CHECKPOINT = 10;
+    private static final int STEPS_PER_TIMED_STEP = 7;
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final List<TaskGraph> graphs = new ArrayList<>();
-    private final List<List<SyntheticRows>> sourcesByTask = new ArrayList<>();
+    /** For each task and stream, the rows of a step. */
+    private final List<List<Function<Step, TaskGraph.SourceRows>>> sourcesByTask = new ArrayList<>();
+
     private long outputRowCount;
 
-    public PlanWarmer(PlanCache cache, Catalog catalog, DataflowEntry dataflow, PageStore pages) {
+    public PlanWarmer(
+            PlanCache cache,
+            Catalog catalog,
+            DataflowEntry dataflow,
+            LogLoopback loopback,
+            TaskSettings settings,
+            PageStore pages) {
         List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
         PhysicalPlan plan = cache.getPlan(catalog, dataflow, queries, LATEST_NANOS);
         Map<String, ReferenceRows> references = cache.getReferenceRows(catalog, queries, LATEST_NANOS);
         StringDictionary strings = collectStrings(references.values());
         IntStream.range(0, TASK_COUNT).forEach(task -> {
-            graphs.add(OperatorGraph.create(plan, references, task, TASK_COUNT, pages));
+            var location = new TaskLocation(task, TASK_COUNT, other -> other / 2 == task / 2);
+            graphs.add(OperatorGraph.create(plan, references, location, pages));
             sourcesByTask.add(plan.listStreams().stream()
-                    .map(table -> new SyntheticRows(table, task, strings))
+                    .<Function<Step, TaskGraph.SourceRows>>map(table -> {
+                        SyntheticRows rows = new SyntheticRows(table, task, strings);
+                        if (!LoopbackSource.canEncode(table)) {
+                            return rows::beginStep;
+                        }
+                        var source = new LoopbackSource(table, loopback, settings, pages.getStateStore());
+                        return step -> source.passRows(rows.beginStep(step), step);
+                    })
                     .toList());
         });
     }
 
-    /** Runs steps from event time {@code startNanos} while {@code condition} is true, and returns the number of output rows. */
-    public long runSteps(long startNanos, BooleanSupplier condition) {
+    /** Runs steps from the time of {@code clock} while {@code condition} is true, and returns the number of output rows. */
+    public long runSteps(Scheduler clock, BooleanSupplier condition) {
         // The rows of a synthetic step do not adapt to the memory, which the real tasks need for a plan of this width.
-        if (graphs.getFirst().getMaxBatchRows() < 2 * TASK_COUNT * SyntheticRows.BATCH_ROWS) {
+        if (graphs.getFirst().getMaxBatchRows() < 4 * SyntheticRows.BATCH_ROWS) {
             return 0;
         }
+        long startNanos = clock.getEpochNanos();
         for (int number = 1; number <= STEP_COUNT && condition.getAsBoolean(); number++) {
             long endNanos = startNanos + number * STEP_NANOS;
             Step step = new Step(
                     Position.atTime(endNanos - STEP_NANOS),
                     Position.atTime(endNanos),
                     number % STEPS_PER_CHECKPOINT == 0);
+            for (TaskGraph graph : graphs) {
+                graph.setTimingClock(number % STEPS_PER_TIMED_STEP == 0 ? clock : null);
+            }
             List<TaskGraph.StageOutput> outputs = List.of();
             for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
                 List<TaskGraph.StageOutput> sent = outputs;
@@ -80,8 +107,11 @@ public final class PlanWarmer {
         TaskGraph graph = graphs.get(task);
         TaskGraph.StageOutput output;
         if (stage == 0) {
-            sourcesByTask.get(task).forEach(source -> source.beginStep(step));
-            output = graph.runSourceStage(step, sourcesByTask.get(task));
+            output = graph.runSourceStage(
+                    step,
+                    sourcesByTask.get(task).stream()
+                            .map(source -> source.apply(step))
+                            .toList());
         } else {
             output = graph.runStage(
                     stage,

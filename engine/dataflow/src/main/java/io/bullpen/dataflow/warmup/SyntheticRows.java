@@ -1,4 +1,4 @@
-package io.bullpen.dataflow.host;
+package io.bullpen.dataflow.warmup;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
@@ -44,9 +44,11 @@ final class SyntheticRows implements TaskGraph.SourceRows {
         }
     }
 
-    void beginStep(Step next) {
+    /** Returns this object, which then has the rows of {@code next}. */
+    TaskGraph.SourceRows beginStep(Step next) {
         step = next;
         remainingBatchCount = BATCHES_PER_STEP;
+        return this;
     }
 
     @Override
