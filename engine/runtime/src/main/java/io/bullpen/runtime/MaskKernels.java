@@ -129,15 +129,56 @@ public final class MaskKernels {
         byte[] marks = column.useMarks();
         marks = marks.length >= count * Long.SIZE ? marks : Arrays.copyOf(marks, count * Long.SIZE);
         for (int index = 0; index < count; index++) {
-            long bits = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-                bits |= ByteVector.fromArray(BYTES, marks, index * Long.SIZE + lane)
-                                .eq(mark)
-                                .toLong()
-                        << lane;
-            }
-            maskWords[index] &= bits;
+            maskWords[index] &= selectEqualBytes(marks, index * Long.SIZE, mark);
         }
+    }
+
+    /** Returns a bit for each of the 64 {@code bytes} from {@code start} that equals {@code expected}. */
+    public static long selectEqualBytes(byte[] bytes, int start, byte expected) {
+        long bits = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+            bits |= ByteVector.fromArray(BYTES, bytes, start + lane)
+                            .eq(expected)
+                            .toLong()
+                    << lane;
+        }
+        return bits;
+    }
+
+    /** Keeps the rows whose word is the index of one of the bits of {@code members}. Only its low six bits count. */
+    public static void keepMembers(long[] words, long members, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        LongVector reversed = LongVector.broadcast(LONGS, Long.reverse(members));
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            if (maskWords[index] != 0) {
+                long bits = 0;
+                for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                    LongVector values = LongVector.fromArray(LONGS, words, index * Long.SIZE + lane);
+                    bits |= reversed.lanewise(VectorOperators.LSHL, values)
+                                    .lt(0)
+                                    .toLong()
+                            << lane;
+                }
+                maskWords[index] &= bits;
+            }
+        }
+    }
+
+    /** Returns the set of the words of the rows of {@code mask}, as for {@link #keepMembers}. */
+    public static long collectMembers(long[] words, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        LongVector members = LongVector.zero(LONGS);
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            LongVector absentBits = LongVector.broadcast(LONGS, ~maskWords[index]);
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                VectorMask<Long> selected = absentBits
+                        .and(LongVector.fromArray(LONGS, ROW_BITS, lane))
+                        .eq(0);
+                LongVector values = LongVector.fromArray(LONGS, words, index * Long.SIZE + lane);
+                members = members.or(LongVector.zero(LONGS).blend(1, selected).lanewise(VectorOperators.LSHL, values));
+            }
+        }
+        return members.reduceLanes(VectorOperators.OR);
     }
 
     /**
@@ -208,7 +249,7 @@ public final class MaskKernels {
         return sums.reduceLanes(VectorOperators.ADD);
     }
 
-    /** Is {@link #sumWords} for the maximum if {@code inversion} is 0, and for the minimum if it is -1. */
+    /** Is {@link #sumWords} for the word whose XOR with {@code inversion} is greatest: the maximum for 0, and the minimum for -1. */
     public static long findExtreme(long[] words, long inversion, int[] wordIndexes, long[] bits, int start, int end) {
         LongVector identity = LongVector.broadcast(LONGS, Long.MIN_VALUE);
         LongVector maximums = identity;

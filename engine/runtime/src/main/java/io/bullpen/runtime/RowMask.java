@@ -52,6 +52,10 @@ public final class RowMask {
         MaskKernels.keepMark(column, Vector.PRESENT, this);
     }
 
+    public void clear() {
+        Arrays.fill(words, 0, wordCount, 0);
+    }
+
     public void copyFrom(long[] source, int rowCount) {
         wordCount = countWords(rowCount);
         System.arraycopy(source, 0, words, 0, wordCount);

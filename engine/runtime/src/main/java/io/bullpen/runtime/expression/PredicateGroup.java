@@ -91,7 +91,8 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
         return commonBits;
     }
 
-    private void keepRows(long bit, RowMask mask) {
+    /** Keeps the rows whose signature has {@code bit}, after {@link #tryComputeSignatures}. */
+    void keepRows(long bit, RowMask mask) {
         Signatures signatures = signatureBuffer.get();
         long[] words = mask.getWords();
         for (int index = 0, count = mask.getWordCount(); index < count; index++) {

@@ -10,7 +10,6 @@ import io.bullpen.runtime.tile.TileColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A comparison of a number with a constant, by vector comparisons of words. */
@@ -71,7 +70,7 @@ final class ThresholdPredicate implements MaskPredicate {
         } else if (threshold.bitLength() < Long.SIZE) {
             MaskKernels.keepGreater(forms.readOrderedWords(), threshold.longValue(), trueAbove, mask);
         } else if (trueAbove == (threshold.signum() > 0)) {
-            Arrays.fill(mask.getWords(), 0, mask.getWordCount(), 0);
+            mask.clear();
         }
         return true;
     }

@@ -1,13 +1,18 @@
 package io.bullpen.runtime.stateless;
 
 import io.bullpen.data.Prefetcher;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -19,6 +24,7 @@ final class BatchLookup {
     private final boolean outer;
     private final BoundColumns keyColumns;
     private final Supplier<Matches> matches;
+    private final Map<PackedColumns, Supplier<Vector>> packedRowsByTable = new HashMap<>();
 
     private static final class Matches {
         /** Is 0 for a row without a match. */
@@ -37,9 +43,12 @@ final class BatchLookup {
         for (int index = 0; index < join.columnNames().size(); index++) {
             Vector source = table.getColumn(index);
             Supplier<Vector> buffer = scope.getBorrower().bindVector(source.getType());
+            PackedColumns.Field field = table.findPackedField(source);
+            ColumnReader matched =
+                    field == null ? () -> gatherColumn(source, buffer.get()) : bindField(source, field, buffer);
             scope.defineColumn(
                     new ColumnReference(join.columnNames().get(index), source.getType()),
-                    () -> gatherColumn(source, buffer.get()));
+                    () -> markUnmatchedRows(matched.read()));
         }
     }
 
@@ -70,17 +79,39 @@ final class BatchLookup {
         return found;
     }
 
-    /** An inner join removes the rows without a match, so its columns need no marks for them. */
     private Vector gatherColumn(Vector source, Vector target) {
-        Matches found = matches.get();
-        int rowCount = scope.getRowCount();
-        Prefetcher.prefetchTable(source.getWords(), source.getWords().length, rowCount);
-        target.gather(source, found.tableRows, rowCount);
-        for (int row = 0; outer && row < rowCount; row++) {
-            if (!found.matchedRows.containsRow(row)) {
-                target.setMark(row, Vector.NULL);
+        Prefetcher.prefetchTable(source.getWords(), source.getWords().length, scope.getRowCount());
+        target.gather(source, matches.get().tableRows, scope.getRowCount());
+        return target;
+    }
+
+    private ColumnReader bindField(Vector source, PackedColumns.Field field, Supplier<Vector> buffer) {
+        Supplier<Vector> packedRows = packedRowsByTable.computeIfAbsent(field.owner(), owner -> {
+            Supplier<Vector> packedBuffer = scope.getBorrower().bindVector(SqlType.BIGINT);
+            return scope.cachePerBatch(() -> gatherColumn(owner.getRows(), packedBuffer.get()));
+        });
+        return () -> {
+            Vector target = buffer.get();
+            target.reset(scope.getRowCount());
+            if (source.getType().kind() == TypeKind.VARCHAR) {
+                target.setDictionary(source.getDictionary());
+            }
+            field.unpackWords(packedRows.get().getWords(), scope.getRowCount(), target.getWords());
+            target.appendMarks(0, source, matches.get().tableRows, scope.getRowCount());
+            return target;
+        };
+    }
+
+    /** An inner join removes the rows without a match, so its columns need no marks for them. */
+    private Vector markUnmatchedRows(Vector column) {
+        for (int index = 0; outer && index < RowMask.countWords(scope.getRowCount()); index++) {
+            for (long bits = ~readMatchedRows()[index]; bits != 0; bits &= bits - 1) {
+                int row = index * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                if (row < scope.getRowCount()) {
+                    column.setMark(row, Vector.NULL);
+                }
             }
         }
-        return target;
+        return column;
     }
 }

@@ -10,12 +10,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a reference table as columns, with an index of its primary key. The joins of a task share it. */
 public final class LookupTable {
     private final ReferenceRows rows;
     private final Vector[] columns;
+    private final Map<Vector, PackedColumns.Field> packedFields;
     private final RowIndex index;
 
     /** The joins after different filters of one input share a dictionary, and so one array that stays in the cache. */
@@ -35,6 +37,13 @@ public final class LookupTable {
                 columns[i].setObject(row++, value.get(i));
             }
         }
+        // Queries read the key columns from the stream.
+        packedFields = PackedColumns.packColumns(
+                IntStream.range(0, columns.length)
+                        .filter(i -> !table.primaryKeyIndexes().contains(i))
+                        .mapToObj(i -> columns[i])
+                        .toList(),
+                Math.max(values.size(), 1));
         index = new RowIndex(
                 table.primaryKeyIndexes().stream().map(i -> columns[i]).toArray(Vector[]::new), values.size());
     }
@@ -45,6 +54,10 @@ public final class LookupTable {
 
     Vector getColumn(int columnIndex) {
         return columns[columnIndex];
+    }
+
+    PackedColumns.@Nullable Field findPackedField(Vector column) {
+        return packedFields.get(column);
     }
 
     /** Writes the table row with each row's key to {@code matches}, or {@link RowIndex#NO_MATCH}. */

@@ -5,7 +5,6 @@ import static io.bullpen.runtime.MaskKernels.LONGS;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
-import io.bullpen.data.VectorRows;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
@@ -117,9 +116,9 @@ public final class Limbs {
     }
 
     private void splitDoubles(TileColumn column) {
-        TileColumn.Range range = column.readRange();
-        int exponent =
-                1 + Math.max(getDoubleExponent(range.min()), Math.max(getDoubleExponent(range.max()), -MAX_EXPONENT));
+        long[] values = MaskKernels.padWords(column.read().getWords(), paddedRowCount);
+        RowMask presentRows = column.readPresentRows();
+        int exponent = 1 + Math.max(findLargestExponent(values, presentRows), -MAX_EXPONENT);
         if (exponent > MAX_EXPONENT) {
             return;
         }
@@ -127,8 +126,7 @@ public final class Limbs {
         Vector remainders = buffers.getLast().get();
         remainders.fillRows(paddedRowCount, 0);
         long[] bits = remainders.getWords();
-        MaskKernels.blendWords(
-                column.readPresentRows(), MaskKernels.padWords(column.read().getWords(), paddedRowCount), bits);
+        MaskKernels.blendWords(presentRows, values, bits);
         while (count < MAX_COUNT) {
             exponent -= DOUBLE_BITS;
             if (extractLimb(bits, Math.scalb(1.5, exponent + 52), addLimb(exponent))) {
@@ -138,8 +136,16 @@ public final class Limbs {
         count = 0;
     }
 
-    private static int getDoubleExponent(long orderedWord) {
-        return Math.getExponent(Double.longBitsToDouble(VectorRows.toOrderedWord(orderedWord)));
+    /** As unsigned numbers, the bits of negative doubles ascend with their magnitudes, and follow those of the positive ones. */
+    private static int findLargestExponent(long[] values, RowMask rows) {
+        int[] wordIndexes = RowMask.listAllRows();
+        long last =
+                MaskKernels.findExtreme(values, Long.MIN_VALUE, wordIndexes, rows.getWords(), 0, rows.getWordCount());
+        long positive = last >= 0
+                ? last
+                : MaskKernels.findExtreme(values, 0, wordIndexes, rows.getWords(), 0, rows.getWordCount());
+        return Math.max(
+                Math.getExponent(Double.longBitsToDouble(last)), Math.getExponent(Double.longBitsToDouble(positive)));
     }
 
     /**

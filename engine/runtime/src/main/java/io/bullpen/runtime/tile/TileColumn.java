@@ -19,11 +19,7 @@ public final class TileColumn {
     private final ColumnReader column;
     private final Supplier<RowMask> presentRows;
     private final Supplier<long[]> orderedWords;
-    private final Supplier<Range> range;
     private final Supplier<Limbs> limbs;
-
-    /** The lowest and the highest of the ordered words of the present rows. Without such rows, {@code min} exceeds {@code max}. */
-    public record Range(long min, long max) {}
 
     private TileColumn(BatchScope scope, Expression expression) {
         this.scope = scope;
@@ -36,7 +32,6 @@ public final class TileColumn {
         });
         Supplier<Vector> wordBuffer = borrower.bindVector(SqlType.BIGINT);
         orderedWords = scope.cachePerBatch(() -> computeOrderedWords(wordBuffer));
-        range = scope.cachePerBatch(() -> new Range(findExtreme(-1), findExtreme(0)));
         Limbs buffer = new Limbs(borrower);
         limbs = scope.cachePerBatch(() -> {
             buffer.splitColumn(this, scope.getRowCount());
@@ -62,18 +57,8 @@ public final class TileColumn {
         return orderedWords.get();
     }
 
-    public Range readRange() {
-        return range.get();
-    }
-
     public Limbs readLimbs() {
         return limbs.get();
-    }
-
-    private long findExtreme(long inversion) {
-        RowMask rows = readPresentRows();
-        return MaskKernels.findExtreme(
-                readOrderedWords(), inversion, RowMask.listAllRows(), rows.getWords(), 0, rows.getWordCount());
     }
 
     private long[] computeOrderedWords(Supplier<Vector> buffer) {

@@ -77,7 +77,7 @@ public final class RankFilter implements RowFilter {
         }
 
         long[] maskWords = mask.getWords();
-        Arrays.fill(maskWords, 0, mask.getWordCount(), 0);
+        mask.clear();
         for (int i = 0; i < candidateCount; i++) {
             int row = rows[i];
             if (canBeWithinLimit(heaps.get(partitionIds[row]), computeScore(values, row))) {

@@ -11,12 +11,14 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.RowMask;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -208,21 +210,40 @@ class ExpressionScopeTest {
                     .flatMap(row -> Collections.nCopies(runLength, row).stream())
                     .toArray(Object[][]::new);
             numbers.sendBatch(rows);
-            for (int i = 0; i < filters.size(); i++) {
-                RowMask mask = new RowMask();
-                mask.selectAll(rows.length);
-                filters.get(i).filterRows(mask);
-                var evaluator = evaluators.get(i);
-                assertThat(IntStream.range(0, rows.length)
-                                .filter(mask::containsRow)
-                                .toArray())
-                        .as("%s", predicates.get(i))
-                        .isEqualTo(IntStream.range(0, rows.length)
-                                .filter(row -> Boolean.TRUE.equals(evaluator.evaluateRow(rows[row])))
-                                .toArray());
-            }
+            assertSameSelections(predicates, filters, evaluators, rows);
         }
         assertThat(errors).isEmpty();
+    }
+
+    /** The dictionary outgrows the 64 codes of a word, and is then replaced. */
+    @Test
+    void decidesStringPredicatesAsTheirDictionaryGrows() {
+        Random random = new Random(1);
+        ColumnReference column = new ColumnReference("text", SqlType.VARCHAR);
+        List<Expression> predicates = new ArrayList<>();
+        for (int index = 0; index < 70; index++) {
+            var less = new Call(
+                    ScalarFunction.LESS, List.of(column, Literal.of("v" + index, SqlType.VARCHAR)), SqlType.BOOLEAN);
+            var isNull = new Call(ScalarFunction.IS_NULL, List.of(column), SqlType.BOOLEAN);
+            predicates.add(index % 2 == 0 ? less : new Call(ScalarFunction.OR, List.of(isNull, less), SqlType.BOOLEAN));
+        }
+        ScopeFixture strings = new ScopeFixture(List.of(column));
+        List<RowFilter> filters = predicates.stream()
+                .map(predicate -> strings.getScope().bindPredicate(predicate, (_, _) -> {}))
+                .toList();
+        var evaluators = new Interpreter(List.of("text")).bindExpressions(predicates);
+        for (int batch = 0; batch < 90; batch++) {
+            if (batch % 45 == 0) {
+                strings.replaceDictionaries();
+            }
+            int nullPercent = batch % 4 == 3 ? 30 : 0;
+            Object[][] rows = random.ints(random.nextInt(1, 40), 0, 1 + batch % 45 * 3)
+                    .mapToObj(value -> new Object[] {random.nextInt(100) < nullPercent ? null : "v" + value})
+                    .flatMap(row -> Collections.nCopies(random.nextInt(8) == 0 ? 150 : 1, row).stream())
+                    .toArray(Object[][]::new);
+            strings.sendBatch(rows);
+            assertSameSelections(predicates, filters, evaluators, rows);
+        }
     }
 
     @Test
@@ -306,5 +327,20 @@ class ExpressionScopeTest {
                 inequalities.get(random.nextInt(inequalities.size())),
                 List.of(column, Literal.of(generator.drawValue(type, 0.2), type)),
                 SqlType.BOOLEAN);
+    }
+
+    private static void assertSameSelections(
+            List<Expression> predicates, List<RowFilter> filters, List<Evaluator> evaluators, Object[][] rows) {
+        for (int i = 0; i < filters.size(); i++) {
+            RowMask mask = new RowMask();
+            mask.selectAll(rows.length);
+            filters.get(i).filterRows(mask);
+            var evaluator = evaluators.get(i);
+            assertThat(IntStream.range(0, rows.length).filter(mask::containsRow).toArray())
+                    .as("%s", predicates.get(i))
+                    .isEqualTo(IntStream.range(0, rows.length)
+                            .filter(row -> Boolean.TRUE.equals(evaluator.evaluateRow(rows[row])))
+                            .toArray());
+        }
     }
 }

@@ -14,9 +14,15 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.ScopeFixture;
+import io.bullpen.runtime.state.RandomValues;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +63,55 @@ class StatelessOperatorsTest {
         input.sendBatch(new Object[][] {{"a", 1L}, {"a", 2L}});
 
         assertThat(String.join(" ", rows)).isEqualTo(expected);
+    }
+
+    @Test
+    void joinsColumnsThatSharePackedWords() {
+        Random random = new Random(1);
+        List<Column> columns = new ArrayList<>(List.of(new Column("key", TIME.type(), false)));
+        List<SqlType> types = List.of(
+                SqlType.BIGINT,
+                SqlType.INT,
+                SqlType.VARCHAR,
+                SqlType.BOOLEAN,
+                SqlType.DOUBLE,
+                SqlType.ofDecimal(38, 2));
+        while (columns.size() < 60) {
+            columns.add(new Column("column" + columns.size(), types.get(random.nextInt(types.size())), true));
+        }
+        Map<List<Object>, List<Object>> contents = new HashMap<>();
+        for (long key = 0; key < 100; key++) {
+            List<Object> row = new ArrayList<>(List.of(key));
+            for (int index = 1; index < columns.size(); index++) {
+                row.add(
+                        random.nextInt(20) < index % 21
+                                ? null
+                                : RandomValues.drawValue(
+                                        random, columns.get(index).type(), index % 2 * 0.2));
+            }
+            contents.put(List.of(key), row);
+        }
+        var table = new ReferenceTable("wide", columns, List.of(0));
+        var join = new PhysicalOperator.LookupJoin(
+                table, List.of(TIME), columns.stream().map(Column::name).toList(), true);
+        var operator = FilterOperator.ofJoin(
+                join, new LookupTable(table, new ReferenceRows(contents)), input.getScope(), createOutput());
+        List<ColumnReader> readers = columns.stream()
+                .map(column -> input.getScope().bind(new ColumnReference(column.name(), column.type())))
+                .toList();
+
+        input.sendBatch(IntStream.range(0, 130)
+                .mapToObj(key -> new Object[] {null, (long) key})
+                .toArray(Object[][]::new));
+
+        assertThat(operator.findInnerJoin()).isNull();
+        for (int key = 0; key < 130; key++) {
+            int row = key;
+            assertThat(readers.stream()
+                            .map(reader -> reader.read().getObject(row))
+                            .toList())
+                    .isEqualTo(contents.getOrDefault(List.of((long) key), Collections.nCopies(columns.size(), null)));
+        }
     }
 
     @Test

@@ -37,6 +37,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     private final KeyTable values;
     private final ValueIdCache cachedIds = new ValueIdCache();
 
+    private final byte[] idFlags = new byte[GroupBitmaps.ID_LIMIT];
     private final Vector[] selectedValues;
     private final Vector[] decodedValues;
     private int[] missedRows = {};
@@ -74,7 +75,17 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
 
     @Override
     public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
-        return runs.listDistinctRows(inputs[0]);
+        Vector input = inputs[0].read();
+        if (input.isWide()) {
+            return runs.listRows();
+        }
+        cachedIds.beginBatch(input);
+        reserveBitmaps();
+        return runs.listKeptRows((group, rows, start, end) -> {
+            int missedEnd = cachedIds.flagIds(input.getWords(), rows, start, end, idFlags);
+            bitmaps.takeFlaggedIds(group, idFlags);
+            return missedEnd;
+        });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.runtime.MaskKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -28,6 +29,14 @@ final class GroupBitmaps {
 
     void addId(int group, int id) {
         words[group * wordsPerGroup + (id >>> 6)] |= 1L << id;
+    }
+
+    /** Adds the IDs whose {@code flags} are 1, and clears those. */
+    void takeFlaggedIds(int group, byte[] flags) {
+        for (int offset = 0; offset < wordsPerGroup; offset++) {
+            words[group * wordsPerGroup + offset] |= MaskKernels.selectEqualBytes(flags, offset * Long.SIZE, (byte) 1);
+        }
+        Arrays.fill(flags, 0, wordsPerGroup * Long.SIZE, (byte) 0);
     }
 
     void addGroups(GroupedRows batch) {

@@ -17,9 +17,6 @@ public final class MaskedRuns {
     public static final int MAX_RUN_COUNT = Vector.BATCH_CAPACITY / MIN_RUN_LENGTH;
     public static final int MAX_SEGMENT_COUNT = RowMask.countWords(Vector.BATCH_CAPACITY) + MAX_RUN_COUNT;
 
-    /** Bounds the table of {@link #listDistinctRows}, which should stay in the L1 cache. */
-    private static final int MAX_DISTINCT_SPAN = 2048;
-
     private final int[] wordIndexes = new int[MAX_SEGMENT_COUNT];
     private final long[] selectedBits = new long[MAX_SEGMENT_COUNT];
     private final long[] presentBits = new long[MAX_SEGMENT_COUNT];
@@ -32,9 +29,6 @@ public final class MaskedRuns {
     private final int[] listedRows = new int[Vector.BATCH_CAPACITY + Long.SIZE];
     private final int[] listedGroups = new int[Vector.BATCH_CAPACITY];
 
-    /** By the offset of a value from the lowest one, a row that has it, plus 1. Is all zeros between calls. */
-    private final int[] rowsByOffset = new int[MAX_DISTINCT_SPAN];
-
     /** Is one of {@code selectedBits} and {@code presentBits}. */
     private long[] bits = selectedBits;
 
@@ -42,6 +36,11 @@ public final class MaskedRuns {
 
     /** The segments of all rows of the long runs of a batch, in order. Each has the index of its run in that batch. */
     public record Segments(int[] wordIndexes, long[] bits, int[] runIndexes, int count) {}
+
+    @FunctionalInterface
+    interface RowReducer {
+        int reduceRows(int group, int[] rows, int start, int end);
+    }
 
     /** Becomes the rows of {@code mask} among {@code segments}, without the empty segments and runs. */
     public void selectRows(Segments segments, long[] mask) {
@@ -115,11 +114,7 @@ public final class MaskedRuns {
 
     /** Lists all rows. This and the following lists share their arrays. */
     GroupedRows listRows() {
-        int count = 0;
-        for (int run = 0; run < size; run++) {
-            count = assignGroup(run, count, appendRows(run, count));
-        }
-        return new GroupedRows(listedRows, listedGroups, count);
+        return listKeptRows((_, _, _, end) -> end);
     }
 
     /** Lists the first or the last row of each run. */
@@ -154,20 +149,14 @@ public final class MaskedRuns {
         return new GroupedRows(listedRows, listedGroups, count);
     }
 
-    /** Lists at least one row for each value of {@code column} in each run. Its marked rows must be skipped. */
-    GroupedRows listDistinctRows(TileColumn column) {
-        TileColumn.Range range = column.readRange();
-        if (column.read().isWide() || Long.compareUnsigned(range.max() - range.min(), MAX_DISTINCT_SPAN) >= 0) {
-            return listRows();
-        }
-        long[] words = column.readOrderedWords();
-        int span = (int) (range.max() - range.min()) + 1;
+    /**
+     * Lets {@code reducer} add the rows of each run, and lists those that it keeps. It gets them at [start, end) of an array, moves
+     * the kept ones to {@code start}, and returns their end.
+     */
+    GroupedRows listKeptRows(RowReducer reducer) {
         int count = 0;
         for (int run = 0; run < size; run++) {
-            int end = 2 * countRows(run) < span
-                    ? appendRows(run, count)
-                    : appendDistinctRows(run, words, range.min(), span, count);
-            count = assignGroup(run, count, end);
+            count = assignGroup(run, count, reducer.reduceRows(groups[run], listedRows, count, appendRows(run, count)));
         }
         return new GroupedRows(listedRows, listedGroups, count);
     }
@@ -177,25 +166,6 @@ public final class MaskedRuns {
         for (int i = starts[run]; i < starts[run + 1]; i++) {
             end = MaskKernels.listBits(bits[i], wordIndexes[i] * Long.SIZE, listedRows, end);
         }
-        return end;
-    }
-
-    /** The loop over rows only stores, so unlike the update of a bitmap, it does not wait for the previous row. */
-    private int appendDistinctRows(int run, long[] words, long minWord, int span, int start) {
-        int[] table = rowsByOffset;
-        for (int i = starts[run]; i < starts[run + 1]; i++) {
-            int firstRow = wordIndexes[i] * Long.SIZE;
-            for (long remaining = bits[i]; remaining != 0; remaining &= remaining - 1) {
-                int row = firstRow + Long.numberOfTrailingZeros(remaining);
-                table[(int) (words[row] - minWord)] = row + 1;
-            }
-        }
-        int end = start;
-        for (int offset = 0; offset < span; offset++) {
-            listedRows[end] = table[offset] - 1;
-            end += -table[offset] >>> 31;
-        }
-        Arrays.fill(table, 0, span, 0);
         return end;
     }
 
