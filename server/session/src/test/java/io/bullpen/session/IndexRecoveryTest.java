@@ -131,9 +131,14 @@ class IndexRecoveryTest extends IndexFixture {
         LogPartition snapshots = new LogPartition("bullpen.indexes.latest", 0);
         synchronized (simulator) {
             OffsetRange retained = topics.listOffsets(snapshots.topic()).getFirst();
-            RecordCursor records = topics.readCommitted(snapshots, Math.max(retained.start(), retained.end() - 2))
+            // The markers of earlier parts can follow the manifest.
+            RecordCursor records = topics.readCommitted(snapshots, Math.max(retained.start(), retained.end() - 8))
                     .records();
-            return records.advance() && records.getValue().decodeUtf8().contains(offsets);
+            boolean isStored = false;
+            while (records.advance()) {
+                isStored = records.getValue().decodeUtf8().contains(offsets);
+            }
+            return isStored;
         }
     }
 }

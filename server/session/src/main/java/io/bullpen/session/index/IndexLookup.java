@@ -54,15 +54,24 @@ public final class IndexLookup {
         /** Returns the rows without blocking, or null if the index is behind or they are large. */
         public @Nullable List<List<@Nullable Object>> tryReadRows() {
             IndexTable table = indexes.getFollower(boundTarget.index()).findCurrentTable();
-            IndexTable.View view = table == null ? null : table.copyRows(keys, MAX_IMMEDIATE_BYTES);
-            if (view == null) {
+            if (table == null) {
                 return null;
             }
-            int[] mapping = mapColumns(view.layout(), boundTarget);
-            List<List<@Nullable Object>> rows = new ArrayList<>(view.rows().size());
-            for (byte[] row : view.rows()) {
-                rows.add(view.layout()
-                        .decodeRow(row, mapping, boundTarget.columns().size()));
+            List<List<@Nullable Object>> rows = new ArrayList<>(keys.size());
+            long byteCount = 0;
+            for (byte[] key : keys) {
+                byte[] row = table.copyRow(key);
+                if (row != null) {
+                    byteCount += row.length;
+                    if (byteCount > MAX_IMMEDIATE_BYTES) {
+                        return null;
+                    }
+                    RowLayout layout = table.getLayout();
+                    rows.add(layout.decodeRow(
+                            row,
+                            mapColumns(layout, boundTarget),
+                            boundTarget.columns().size()));
+                }
             }
             return rows;
         }

@@ -1,6 +1,5 @@
 package io.bullpen.session.index;
 
-import io.bullpen.data.Column;
 import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,33 +13,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of an index, and the offsets of the result topic that they reflect. One thread changes it, in short {@link #runUpdate
- * updates}, and any thread may read it. A row is overwritten in place unless a view shares it, so a steady stream of results
- * leaves no garbage in the old generation.
+ * The rows of an index, and the offsets of the result topic that they reflect. One thread changes it, in {@link #runUpdate updates}, and
+ * any thread may read it. A row is overwritten in place unless a view shares it, so a steady stream of results leaves no garbage in
+ * the old generation.
+ *
+ * <p>A view waits for the end of an update. A lookup takes only the monitor of its key's segment, which the changing thread holds while
+ * it copies one row. With one lock for both, lookups and updates took turns at the pace of the operating system's scheduler.
  */
 final class IndexTable {
-    /** A hash table that doubles holds the lock for a time that grows with its size. */
+    /** A hash table that doubles holds its monitor for a time that grows with its size. */
     private static final int SEGMENT_BITS = 8;
 
     /** An array's header, and its slots in a hash table that has just doubled. */
     private static final int ROW_OVERHEAD_BYTES = 16 + 12;
 
-    private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
-    private final AtomicInteger sharingViewCount = new AtomicInteger();
+    private final ReadWriteLock updateLock = new ReentrantReadWriteLock(true);
+    private final AtomicInteger viewCount = new AtomicInteger();
 
-    // Guarded by lock.
+    /** A change holds both {@code updateLock} and the monitor of its segment, so either suffices for reading. */
     @SuppressWarnings("UndefinedEquals") // The strategy compares the arrays.
     private final List<ObjectOpenCustomHashSet<byte[]>> segments = Stream.generate(
                     () -> new ObjectOpenCustomHashSet<>(0, RowLayout.KEY_STRATEGY))
             .limit(1 << SEGMENT_BITS)
             .toList();
 
+    // Guarded by updateLock.
     private final long[] offsets;
-    private RowLayout layout;
     private long rowCount;
     private long byteCount;
     private long changeCount;
 
+    private volatile RowLayout layout;
     private volatile Size size = new Size(0, 0, 0, 0);
 
     /** {@code changeCount} counts the applied rows, and {@code offsetSum} grows with every offset. */
@@ -66,13 +69,13 @@ final class IndexTable {
 
     /** Runs {@code update}, which may call the methods that change the table. */
     void runUpdate(Runnable update) {
-        lock.writeLock().lock();
+        updateLock.writeLock().lock();
         try {
             update.run();
         } finally {
             size = new Size(
                     rowCount, byteCount, changeCount, Arrays.stream(offsets).sum());
-            lock.writeLock().unlock();
+            updateLock.writeLock().unlock();
         }
     }
 
@@ -81,13 +84,13 @@ final class IndexTable {
         return offsets;
     }
 
-    /** Only the changing thread may call it. */
+    /** Returns a layout that decodes every row which was read before the call. */
     RowLayout getLayout() {
         return layout;
     }
 
-    void addColumns(List<Column> resultColumns) {
-        layout = layout.addColumns(resultColumns);
+    void setLayout(RowLayout extended) {
+        layout = extended;
     }
 
     /** Stores a copy of the first {@code length} bytes of {@code row}. */
@@ -96,52 +99,37 @@ final class IndexTable {
         byte[] stored = segment.get(row);
         // The padding of an array costs nothing, and lets a slightly longer row take its place.
         int capacity = (length + Long.BYTES - 1) & -Long.BYTES;
-        if (stored == null || length > stored.length || 2 * capacity < stored.length || sharingViewCount.get() > 0) {
-            removeStored(segment, stored);
-            stored = new byte[capacity];
-            System.arraycopy(row, 0, stored, 0, length);
-            segment.add(stored);
-            rowCount++;
-            byteCount += ROW_OVERHEAD_BYTES + capacity;
+        if (stored == null || length > stored.length || 2 * capacity < stored.length || viewCount.get() > 0) {
+            byte[] added = new byte[capacity];
+            System.arraycopy(row, 0, added, 0, length);
+            replaceRow(segment, stored, added);
         } else {
-            System.arraycopy(row, 0, stored, 0, length);
-            Arrays.fill(stored, length, stored.length, (byte) 0);
+            synchronized (segment) {
+                System.arraycopy(row, 0, stored, 0, length);
+                Arrays.fill(stored, length, stored.length, (byte) 0);
+            }
         }
         changeCount++;
     }
 
     void removeRow(byte[] row) {
         ObjectOpenCustomHashSet<byte[]> segment = findSegment(row);
-        removeStored(segment, segment.get(row));
+        replaceRow(segment, segment.get(row), null);
         changeCount++;
     }
 
-    /** Returns copies of the rows that have {@code keys}, which come from {@link RowLayout#encodeKey}, or null if they exceed {@code maxBytes}. */
-    @Nullable
-    View copyRows(List<byte[]> keys, long maxBytes) {
-        List<byte[]> rows = new ArrayList<>(keys.size());
-        long copiedBytes = 0;
-        lock.readLock().lock();
-        try {
-            for (byte[] key : keys) {
-                byte[] row = findSegment(key).get(key);
-                if (row != null) {
-                    copiedBytes += ROW_OVERHEAD_BYTES + row.length;
-                    if (copiedBytes > maxBytes) {
-                        return null;
-                    }
-                    rows.add(row.clone());
-                }
-            }
-            return new View(layout, rows, offsets.clone(), copiedBytes, () -> {});
-        } finally {
-            lock.readLock().unlock();
+    /** Returns a copy of the row that has {@code key}, which comes from {@link RowLayout#encodeKey}, or null. */
+    byte @Nullable [] copyRow(byte[] key) {
+        ObjectOpenCustomHashSet<byte[]> segment = findSegment(key);
+        synchronized (segment) {
+            byte[] row = segment.get(key);
+            return row == null ? null : row.clone();
         }
     }
 
     /** Returns the rows that have {@code keys}, or all rows if that is null. The view retains its bytes only as rows are replaced. */
     View shareRows(@Nullable List<byte[]> keys) {
-        lock.readLock().lock();
+        updateLock.readLock().lock();
         try {
             List<byte[]> rows = new ArrayList<>(keys == null ? Math.toIntExact(rowCount) : keys.size());
             if (keys == null) {
@@ -157,18 +145,25 @@ final class IndexTable {
                     : rows.stream()
                             .mapToLong(row -> ROW_OVERHEAD_BYTES + row.length)
                             .sum();
-            sharingViewCount.incrementAndGet();
-            return new View(layout, rows, offsets.clone(), sharedBytes, sharingViewCount::decrementAndGet);
+            viewCount.incrementAndGet();
+            return new View(layout, rows, offsets.clone(), sharedBytes, viewCount::decrementAndGet);
         } finally {
-            lock.readLock().unlock();
+            updateLock.readLock().unlock();
         }
     }
 
-    private void removeStored(Set<byte[]> segment, byte @Nullable [] stored) {
-        if (stored != null) {
-            segment.remove(stored);
-            rowCount--;
-            byteCount -= ROW_OVERHEAD_BYTES + stored.length;
+    private void replaceRow(Set<byte[]> segment, byte @Nullable [] removed, byte @Nullable [] added) {
+        synchronized (segment) {
+            if (removed != null) {
+                segment.remove(removed);
+                rowCount--;
+                byteCount -= ROW_OVERHEAD_BYTES + removed.length;
+            }
+            if (added != null) {
+                segment.add(added);
+                rowCount++;
+                byteCount += ROW_OVERHEAD_BYTES + added.length;
+            }
         }
     }
 

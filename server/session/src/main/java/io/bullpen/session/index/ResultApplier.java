@@ -13,8 +13,8 @@ import java.util.Objects;
 
 /** Applies the results of one version of a query to the table of an index. */
 final class ResultApplier {
-    /** Bounds the time for which lookups wait. */
-    private static final int ROWS_PER_UPDATE = 128;
+    /** Bounds the time for which a view waits. */
+    private static final int ROWS_PER_UPDATE = 1024;
 
     private final IndexTable table;
     private final ClusterControl control;
@@ -31,7 +31,7 @@ final class ResultApplier {
         this.control = control;
         this.version = version;
         List<Column> columns = version.query().plan().columns();
-        table.runUpdate(() -> table.addColumns(columns));
+        table.runUpdate(() -> table.setLayout(table.getLayout().addColumns(columns)));
         mapping = table.getLayout().mapColumns(columns);
         deletionColumn = IndexEntry.findDeletionColumn(columns);
     }
