@@ -46,6 +46,17 @@ A partition that mixes live records without timestamps with backfilled ones that
 
 Ignoring `CreateTime` altogether would be the simpler rule. It would lose that index, and the cap for records that precede their table.
 
+## Measurements
+
+`bullpen bench --rate 2000000 --duration 40s --workers 2 --threads 3`, on 8 cores of a shared machine, once per kind of topic. The generator was changed for the second run. Both verified. In the last 15 s, the
+p99 latency per interval was 607 to 767 ms with `LogAppendTime`, and 575 to 782 ms with `CreateTime`. Both took about 20 s to work off their start.
+
+On real processes, 0.3.0 first committed 41 late and 14 rejected records for one future record and for unset timestamps. After the upgrade, 2,232 further records had none of either. They included leads of 0.5 to 20 s, a producer that stayed 5 s
+ahead, and the timestamps -1 and 2^63 - 1. Output was 0.5 s old beside that producer, and `verify` accepted all of it.
+
 ## What remains
+
+On an intermediate build, seed -2 did not finish its queued statements within 120 s after a stall. They were still progressing, and none had been repeated for a lead. The cause was not found, and that seed passes on later builds, whose events have
+another order. `TimestampIndex` can add 2 s per stream to a statement, if an open transaction hides the record that it reads.
 
 A record is found only while its time is still ahead. [K20](bugs/K20-future-record-read-late.md) lists the intervals.
