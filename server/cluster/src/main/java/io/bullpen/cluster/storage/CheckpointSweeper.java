@@ -41,10 +41,10 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointSweeper {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSweeper.class);
     private static final int POLL_MILLIS = 200;
-    private static final int RETRY_MILLIS = 5000;
+    private static final int MAX_PAUSE_MILLIS = 5000;
     private static final int FETCH_BYTES = 32 << 20;
 
-    /** A sweep reads the manifest of every task, so a large cluster spends at most a fifth of the time on it. */
+    /** A sweep reads the manifest of every task, so a large cluster pauses between two. */
     private static final int PAUSE_TO_DURATION_RATIO = 4;
 
     private final CheckpointStorage storage;
@@ -82,7 +82,10 @@ public final class CheckpointSweeper {
         private @Nullable Survey latest;
         private @Nullable LogReader reader;
         private boolean swept;
+
+        /** Prevents repeated surveys while the dataflow has only the checkpoint of its start, which is not in the position topic. */
         private long surveyedReportNanos = Long.MIN_VALUE;
+
         private long dueMillis = Long.MIN_VALUE;
 
         DataflowSweeper(int id) {
@@ -96,42 +99,33 @@ public final class CheckpointSweeper {
                 return CompletableFuture.allOf();
             }
             return advanceSweep(status.get().findLatestCheckpoint(dataflow).timeNanos())
-                    .whenCompleteAsync(
-                            (_, failure) -> {
-                                closeReader();
-                                long endMillis = term.getElapsedMillis();
-                                dueMillis = endMillis
-                                        + (failure != null
-                                                ? RETRY_MILLIS
-                                                : Math.min(
-                                                        RETRY_MILLIS,
-                                                        PAUSE_TO_DURATION_RATIO * (endMillis - startMillis)));
-                                if (failure != null) {
-                                    LOGGER.warn(
-                                            "Cannot delete old checkpoints of dataflow {} yet: {}",
-                                            id,
-                                            Scope.unwrapFailure(failure).getMessage());
-                                }
-                            },
-                            term);
+                    .whenCompleteAsync((_, failure) -> finishPoll(startMillis, failure), term);
+        }
+
+        private void finishPoll(long startMillis, @Nullable Throwable failure) {
+            closeReader();
+            long pauseMillis =
+                    Math.min(MAX_PAUSE_MILLIS, PAUSE_TO_DURATION_RATIO * (term.getElapsedMillis() - startMillis));
+            if (failure != null) {
+                LOGGER.warn(
+                        "Cannot delete old checkpoints of dataflow {} yet: {}",
+                        id,
+                        Scope.unwrapFailure(failure).getMessage());
+                pauseMillis = MAX_PAUSE_MILLIS;
+            }
+            dueMillis = term.getElapsedMillis() + pauseMillis;
         }
 
         /** No new standby starts from a checkpoint before {@code reportedNanos}. */
         private CompletableFuture<?> advanceSweep(long reportedNanos) {
             Survey last = latest;
-            if (last != null
-                    && !swept
-                    && reportedNanos >= last.checkpoint().position().timeNanos()) {
+            long surveyedNanos =
+                    last == null ? Long.MIN_VALUE : last.checkpoint().position().timeNanos();
+            if (last != null && !swept && reportedNanos >= surveyedNanos) {
                 swept = true;
                 return writer.awaitCatalog().thenComposeAsync(catalog -> sweepFiles(catalog, last.checkpoint()), term);
             }
-            return reportedNanos > surveyedReportNanos
-                            && (last == null
-                                    || (swept
-                                            && reportedNanos
-                                                    > last.checkpoint()
-                                                            .position()
-                                                            .timeNanos()))
+            return reportedNanos > Math.max(surveyedNanos, surveyedReportNanos)
                     ? takeSurvey().thenRun(() -> surveyedReportNanos = reportedNanos)
                     : CompletableFuture.allOf();
         }
