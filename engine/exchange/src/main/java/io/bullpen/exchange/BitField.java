@@ -19,16 +19,19 @@ record BitField(long base, int bitCount, int wordIndex, int shift) {
         return Long.compareUnsigned(getMask(), Long.MAX_VALUE - base) < 0 ? base + getMask() : Long.MAX_VALUE;
     }
 
-    void packValues(long[] values, int start, int end, long[] words) {
-        for (int row = start; row < end; row++) {
-            words[row] |= (values[row] - base) << shift;
+    /** Clears the bits above the field, so the fields of a word must be packed from the lowest on. */
+    void packValues(long[] values, int rowCount, long[] words) {
+        long lowerFields = (1L << shift) - 1;
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = (words[row] & lowerFields) | ((values[row] - base) << shift);
         }
     }
 
-    /** Requires that {@code base} is 0. */
-    void packMarks(byte[] marks, int start, int end, long[] words) {
-        for (int row = start; row < end; row++) {
-            words[row] |= (long) marks[row] << shift;
+    /** Is {@link #packValues} for marks, whose {@code base} is 0. */
+    void packMarks(byte[] marks, int rowCount, long[] words) {
+        long lowerFields = (1L << shift) - 1;
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = (words[row] & lowerFields) | ((long) marks[row] << shift);
         }
     }
 

@@ -56,7 +56,8 @@ final class ExchangeReceiver {
         for (Lane lane : lanes) {
             if (countRows(lane) > 0) {
                 currentLane = lane;
-                order.orderRows(lane).forEach(this::emitSection);
+                RowOrder.OrderedRows ordered = order.orderRows(lane);
+                ordered.sections().forEach(section -> emitSection(ordered.rows(), section));
             }
         }
     }
@@ -65,14 +66,14 @@ final class ExchangeReceiver {
         return received.getEnd(lane) - received.getStart(lane);
     }
 
-    private void emitSection(RowOrder.Section section) {
+    private void emitSection(WordSource rows, Section section) {
         int rowCount = section.end() - section.start();
         int tileCount = Math.max(
                 Math.ceilDiv(section.keyCount(), MAX_MEAN_TILE_KEYS),
                 Math.ceilDiv(rowCount, Math.min(MAX_TILE_ROWS, downstream.getMaxRowCount())));
         for (int start = section.start(); start < section.end(); start += tileRowCount) {
             tileRowCount = Math.min(Math.ceilDiv(rowCount, tileCount), section.end() - start);
-            received.selectTile(section.rows(), start, start + tileRowCount);
+            received.selectTile(rows, start, start + tileRowCount);
             downstream.acceptBatch(tileRowCount);
             remainingRowCount -= tileRowCount;
         }

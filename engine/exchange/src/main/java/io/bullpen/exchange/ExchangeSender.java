@@ -5,6 +5,7 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.StageLink;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ExchangeSender {
     private final List<Route> routes = new ArrayList<>();
     private final WordArrays wordArrays = new WordArrays();
     private final RowPacker packer = new RowPacker(wordArrays);
+    private long[] scratch = {};
     private int bufferedRowCount;
 
     private record Column(
@@ -58,7 +60,7 @@ final class ExchangeSender {
     }
 
     long getRetainedBytes() {
-        return wordArrays.getRetainedBytes();
+        return wordArrays.getRetainedBytes() + (long) scratch.length * Long.BYTES;
     }
 
     void addBatch(int rowCount) {
@@ -98,9 +100,10 @@ final class ExchangeSender {
             vectors[index] = strings == null ? vectors[index] : strings.prepareRows(vectors[index], rowCount);
             layout.addColumn(index, ColumnBounds.measureRows(vectors[index], rowCount));
         }
-        var rows = new PackedRows(layout, new long[Math.multiplyExact(rowCount, layout.getWordCount())]);
-        packer.packRows(vectors, IntStream.range(0, vectors.length).toArray(), rowCount, rows, 0);
-        routes.forEach(route -> sendBlocks(route, rows));
+        packer.packRows(vectors, IntStream.range(0, vectors.length).toArray(), rowCount, layout);
+        for (Route route : routes) {
+            sendBlocks(route, layout.selectColumns(route.columns.getIndexes()));
+        }
         for (Column column : columns) {
             if (column.strings != null) {
                 column.strings.sendNewStrings(stringOutbox);
@@ -108,10 +111,9 @@ final class ExchangeSender {
         }
     }
 
-    private void sendBlocks(Route route, PackedRows rows) {
+    private void sendBlocks(Route route, RowLayout layout) {
         int[] sortedRows = route.router.takeSortedRows();
-        WordSource words = rows.selectRows(sortedRows);
-        RowLayout layout = rows.layout().selectColumns(route.columns.getIndexes());
+        WordSource words = wordArrays.selectRows(sortedRows);
         int[] starts = route.router.getLaneStarts();
         for (int task = 0; task < taskCount; task++) {
             int start = starts[task * Lane.COUNT];
@@ -127,8 +129,9 @@ final class ExchangeSender {
             }
             int[] laneStarts = Arrays.copyOfRange(starts, task * Lane.COUNT, (task + 1) * Lane.COUNT + 1);
             RowBlock block = new RowBlock(layout, words, laneStarts, stringStates);
-            if (!route.outbox.tryShareRows(task, block)) {
-                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, wordArrays));
+            if (!route.outbox.tryShareRows(task, block::copyRows)) {
+                scratch = LongArrays.grow(scratch, end - start, 0);
+                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, scratch));
             }
         }
     }

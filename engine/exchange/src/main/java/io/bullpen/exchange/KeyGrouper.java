@@ -2,7 +2,6 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-import io.bullpen.exchange.RowOrder.Section;
 import io.bullpen.runtime.state.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -58,11 +57,15 @@ final class KeyGrouper {
         keyBits = LongArrays.grow(keyBits, Math.ceilDiv(keyTable.size(), Long.SIZE), 0);
     }
 
+    int[] getOrder() {
+        return order;
+    }
+
     int[] getKeyIds() {
         return keyIds;
     }
 
-    /** Groups the rows {@code [start, end)}, which the same range of {@code inputOrder} lists. The sections share one array. */
+    /** Groups the rows {@code [start, end)}, which the same range of {@code inputOrder} lists. The sections refer to {@link #getOrder}. */
     List<Section> groupRows(int[] inputOrder, int start, int end) {
         countRows(start, end);
         sortPresentKeys();
@@ -145,9 +148,9 @@ final class KeyGrouper {
             }
         }
         return Math.min(rareStart - start, end - rareStart) < MIN_SECTION_ROWS
-                ? List.of(new Section(order, start, end, presentKeyCount))
+                ? List.of(new Section(start, end, presentKeyCount))
                 : List.of(
-                        new Section(order, start, rareStart, frequentKeyCount),
-                        new Section(order, rareStart, end, presentKeyCount - frequentKeyCount));
+                        new Section(start, rareStart, frequentKeyCount),
+                        new Section(rareStart, end, presentKeyCount - frequentKeyCount));
     }
 }

@@ -30,11 +30,11 @@ final class KeySorter implements RowOrder {
     }
 
     @Override
-    public List<Section> orderRows(Lane lane) {
+    public OrderedRows orderRows(Lane lane) {
         int start = received.getStart(lane);
         int end = received.getEnd(lane);
         List<Section> sections = grouper.groupRows(timeSorter.sortRows(lane), start, end);
-        timeSorter.resolveTies(sections.getFirst().rows(), start, end, grouper.getKeyIds());
-        return sections;
+        timeSorter.resolveTies(grouper.getOrder(), start, end, grouper.getKeyIds());
+        return new OrderedRows(received.orderRows(grouper.getOrder(), start, end), sections);
     }
 }

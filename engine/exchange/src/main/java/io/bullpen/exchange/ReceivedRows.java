@@ -1,5 +1,6 @@
 package io.bullpen.exchange;
 
+import io.bullpen.data.Prefetcher;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -27,8 +28,13 @@ final class ReceivedRows {
     private final RowUnpacker unpacker = new RowUnpacker(wordArrays);
     private final int[] laneStarts = new int[Lane.COUNT + 1];
     private final BitSet unpackedColumns = new BitSet();
-    private final Vector storage = new Vector(SqlType.BIGINT);
-    private PackedRows rows = new PackedRows(new RowLayout(0), storage.getWords());
+    private final WordArrays rows = new WordArrays();
+
+    /** The words of {@code rows} that {@code orderedWords} lists, in the order of the current section. */
+    private final WordArrays orderedRows = new WordArrays();
+
+    private final BitSet orderedWords = new BitSet();
+    private RowLayout layout = new RowLayout(0);
     private int tileRowCount;
 
     /**
@@ -71,7 +77,7 @@ final class ReceivedRows {
     }
 
     long getRetainedBytes() {
-        long byteCount = storage.getArrayBytes() + wordArrays.getRetainedBytes();
+        long byteCount = rows.getRetainedBytes() + orderedRows.getRetainedBytes() + wordArrays.getRetainedBytes();
         for (Column column : columns) {
             byteCount += column.tile.getArrayBytes() + column.allRows.getArrayBytes();
             byteCount +=
@@ -104,9 +110,7 @@ final class ReceivedRows {
                 laneStarts[lane] += sent.block.laneStarts()[lane] - sent.block.laneStarts()[0];
             }
         }
-        RowLayout layout = uniteLayouts(blocks, tileColumns);
-        storage.reset(Math.multiplyExact(getRowCount(), layout.getWordCount()));
-        rows = new PackedRows(layout, storage.getWords());
+        layout = uniteLayouts(blocks, tileColumns);
         for (int index : sortColumns.getIndexes()) {
             getAllRows(index).reset(getRowCount());
         }
@@ -117,10 +121,28 @@ final class ReceivedRows {
         convertBlocks(blocks, channelColumns, tileColumns, sortColumns);
     }
 
-    /** Makes the rows that {@code [start, end)} of {@code order} lists the current tile. */
-    void selectTile(int[] order, int start, int end) {
+    /** Returns the rows that {@code order} lists, of which {@code [start, end)} is valid. It reorders a word when that is first read. */
+    WordSource orderRows(int[] order, int start, int end) {
+        orderedWords.clear();
+        return (word, firstRow, target, targetStart, targetEnd) -> {
+            if (!orderedWords.get(word)) {
+                orderedWords.set(word);
+                Prefetcher.prefetchTable(rows.getArray(word, 0), getRowCount(), end - start);
+                rows.selectRows(order).readWords(word, start, orderedRows.getArray(word, end), start, end);
+            }
+            orderedRows.readWords(word, firstRow, target, targetStart, targetEnd);
+        };
+    }
+
+    /** Returns the rows by lane, and then by arrival. */
+    WordSource getRows() {
+        return rows;
+    }
+
+    /** Makes {@code [start, end)} of {@code source} the current tile. */
+    void selectTile(WordSource source, int start, int end) {
         tileRowCount = end - start;
-        unpacker.selectRows(rows.selectRows(order), rows.layout(), start, 0, tileRowCount);
+        unpacker.selectRows(source, start, 0, tileRowCount);
         unpackedColumns.clear();
     }
 
@@ -129,13 +151,13 @@ final class ReceivedRows {
         if (!unpackedColumns.get(columnIndex)) {
             unpackedColumns.set(columnIndex);
             tile.reset(tileRowCount);
-            unpacker.unpackColumn(rows.layout().getColumn(columnIndex), tile);
+            unpacker.unpackColumn(layout.getColumn(columnIndex), tile);
         }
         return tile;
     }
 
     private RowLayout uniteLayouts(List<SentBlock> blocks, ChannelColumns tileColumns) {
-        RowLayout layout = new RowLayout(tileColumns.getIndexLimit());
+        RowLayout united = new RowLayout(tileColumns.getIndexLimit());
         for (int index : tileColumns.getIndexes()) {
             ColumnBounds bounds = new ColumnBounds();
             blocks.forEach(sent -> bounds.includeColumn(sent.block.layout().getColumn(index)));
@@ -144,9 +166,9 @@ final class ReceivedRows {
                 bounds.minWord = 0;
                 bounds.maxWord = Math.max(0, strings.getDictionary().size() - 1);
             }
-            layout.addColumn(index, bounds);
+            united.addColumn(index, bounds);
         }
-        return layout;
+        return united;
     }
 
     private void convertBlocks(
@@ -171,22 +193,30 @@ final class ReceivedRows {
                     start += count;
                     filledCount += count;
                     if (filledCount == chunkRows) {
-                        packer.packRows(chunk, tileColumns.getIndexes(), chunkRows, rows, chunkStart);
-                        for (int index : sortColumns.getIndexes()) {
-                            getAllRows(index).appendRange(chunkStart, chunk[index], 0, chunkRows);
-                        }
+                        storeChunk(chunk, chunkStart, chunkRows, tileColumns, sortColumns);
                         chunkStart += chunkRows;
                         filledCount = 0;
                     }
                 }
             }
         }
-        unpacker.selectRows(null, rows.layout(), 0, 0, 0);
+        unpacker.selectRows(null, 0, 0, 0);
+    }
+
+    private void storeChunk(
+            Vector[] chunk, int firstRow, int rowCount, ChannelColumns tileColumns, ChannelColumns sortColumns) {
+        packer.packRows(chunk, tileColumns.getIndexes(), rowCount, layout);
+        for (int word = 0; word < layout.getWordCount(); word++) {
+            wordArrays.readWords(word, 0, rows.getArray(word, getRowCount()), firstRow, firstRow + rowCount);
+        }
+        for (int index : sortColumns.getIndexes()) {
+            getAllRows(index).appendRange(firstRow, chunk[index], 0, rowCount);
+        }
     }
 
     /** Writes the rows of a block from {@code firstRow} on to {@code [start, end)} of the chunk. */
     private void unpackBlock(SentBlock sent, int firstRow, int start, int end, ChannelColumns channelColumns) {
-        unpacker.selectRows(sent.block.words(), sent.block.layout(), firstRow, start, end);
+        unpacker.selectRows(sent.block.words(), firstRow, start, end);
         for (int index : channelColumns.getIndexes()) {
             Column column = columns.get(index);
             unpacker.unpackColumn(sent.block.layout().getColumn(index), column.tile);

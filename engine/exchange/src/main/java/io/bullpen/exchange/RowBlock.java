@@ -5,11 +5,12 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.StageChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The immutable rows that one task receives of one batch of another. A task of the same worker gets this object, whose
- * {@code words} are indexes into the sender's {@link PackedRows}. Any other gets a frame:
+ * The rows that one task receives of one batch of another. A task of the same worker gets an immutable {@link #copyRows copy} of this
+ * object by reference. Any other gets a frame:
  *
  * <pre>
  * | row count of each {@link Lane}: varint | {@link RowLayout} | string states: varint | for each word: its used bytes in all rows |
@@ -37,17 +38,16 @@ record RowBlock(RowLayout layout, WordSource words, int[] laneStarts, long[] str
         for (int word = 0; word < layout.getWordCount(); word++) {
             bytesByWord.add(source.readBytes(laneStarts[Lane.COUNT] * layout.getByteCount(word)));
         }
-        WordSource words = (group, firstRow, start, end) -> {
-            for (int word = group.getFirstWord(); word < group.getEndWord(); word++) {
-                ByteSlice bytes = bytesByWord.get(word);
-                int width = layout.getByteCount(word);
-                decodeWords(bytes.array(), bytes.offset() + firstRow * width, width, group.getArray(word), start, end);
-            }
+        WordSource words = (word, firstRow, target, start, end) -> {
+            ByteSlice bytes = bytesByWord.get(word);
+            int width = layout.getByteCount(word);
+            decodeWords(bytes.array(), bytes.offset() + firstRow * width, width, target, start, end);
         };
         return new RowBlock(layout, words, laneStarts, stringStates);
     }
 
-    void writeFrame(ByteWriter target, ChannelColumns columns, WordArrays scratch) {
+    /** {@code scratch} must have an element for each row. */
+    void writeFrame(ByteWriter target, ChannelColumns columns, long[] scratch) {
         for (int lane = 0; lane < Lane.COUNT; lane++) {
             target.writeVarint((long) laneStarts[lane + 1] - laneStarts[lane]);
         }
@@ -55,13 +55,25 @@ record RowBlock(RowLayout layout, WordSource words, int[] laneStarts, long[] str
         for (int index : columns.getStringIndexes()) {
             target.writeVarint(stringStates[index]);
         }
-        for (int first = 0; first < layout.getWordCount(); first += WordGroup.MAX_SIZE) {
-            WordGroup group = new WordGroup(first, layout.getWordCount(), scratch, getRowCount());
-            words.readWords(group, laneStarts[0], 0, getRowCount());
-            for (int word = first; word < group.getEndWord(); word++) {
-                encodeWords(group.getArray(word), getRowCount(), layout.getByteCount(word), target);
+        for (int word = 0; word < layout.getWordCount(); word++) {
+            if (layout.getByteCount(word) > 0) {
+                words.readWords(word, laneStarts[0], scratch, 0, getRowCount());
+                encodeWords(scratch, getRowCount(), layout.getByteCount(word), target);
             }
         }
+    }
+
+    /** Returns a block with arrays of its own. With indexes into the sender's batch, each receiver would load all of its cache lines. */
+    RowBlock copyRows() {
+        WordArrays copies = new WordArrays();
+        for (int word = 0; word < layout.getWordCount(); word++) {
+            if (layout.getByteCount(word) > 0) {
+                words.readWords(word, laneStarts[0], copies.getArray(word, getRowCount()), 0, getRowCount());
+            }
+        }
+        int[] starts = laneStarts.clone();
+        Arrays.setAll(starts, lane -> laneStarts[lane] - laneStarts[0]);
+        return new RowBlock(layout, copies, starts, stringStates);
     }
 
     int getRowCount() {

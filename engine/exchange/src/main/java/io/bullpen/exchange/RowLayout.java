@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link BitField}s of a packed row. Each is as narrow as the range of its values allows, so a typical row of ten columns has
- * three or four words, and moving it costs one cache miss instead of ten.
+ * three or four words, and reordering rows takes that many passes instead of ten.
  *
  * <pre>
  * column: | flags: byte | field of the words | field of the high words, if WIDE | field of the marks, if MARKED |

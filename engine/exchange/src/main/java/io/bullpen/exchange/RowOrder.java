@@ -8,13 +8,8 @@ interface RowOrder {
     default void beginStep() {}
 
     /** Orders the rows of {@code lane}. The result is valid until the next call. */
-    List<Section> orderRows(Lane lane);
+    OrderedRows orderRows(Lane lane);
 
-    /**
-     * The range {@code [start, end)} of {@code rows}, which no tile shares with other rows.
-     *
-     * @param keyCount the number of distinct keys, or 1 if they were not counted
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Section(int[] rows, int start, int end, int keyCount) {}
+    /** The {@code sections} of {@code rows}, in the order in which they are emitted. */
+    record OrderedRows(WordSource rows, List<Section> sections) {}
 }

@@ -26,6 +26,7 @@ final class RowRouter {
 
     private int[] entryDestinations = {};
     private int entryCount;
+    private int[] sortedRows = {};
     private int[] laneStarts = {};
 
     RowRouter(Routing routing, InputBinder input, int taskCount) {
@@ -68,7 +69,7 @@ final class RowRouter {
         }
     }
 
-    /** Returns the added rows in a new array, stably sorted by task and lane, and forgets them. */
+    /** Returns the added rows in a reused array, stably sorted by task and lane, and forgets them. */
     int[] takeSortedRows() {
         int destinationCount = taskCount * Lane.COUNT;
         laneStarts = IntArrays.ensureCapacity(laneStarts, destinationCount + 1);
@@ -80,7 +81,7 @@ final class RowRouter {
         for (int destination = 1; destination <= destinationCount; destination++) {
             offsets[destination] += offsets[destination - 1];
         }
-        int[] sortedRows = new int[entryCount];
+        sortedRows = IntArrays.grow(sortedRows, entryCount, 0);
         for (int entry = entryCount - 1; entry >= 0; entry--) {
             sortedRows[--offsets[entryDestinations[entry]]] = entryRows[entry];
         }
@@ -88,7 +89,7 @@ final class RowRouter {
         return sortedRows;
     }
 
-    /** Returns the first index of each task's lanes in the last result of {@link #takeSortedRows}, followed by its length. */
+    /** Returns the first index of each task's lanes in the last result of {@link #takeSortedRows}, followed by the end of the last one. */
     int[] getLaneStarts() {
         return laneStarts;
     }

@@ -6,12 +6,11 @@ import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a range of packed rows to columns. It reads a {@link WordGroup} of those rows when the first of its fields is needed. */
+/** Converts a range of packed rows to columns. It reads a word of those rows when the first of its fields is needed. */
 final class RowUnpacker {
     private final WordArrays wordArrays;
-    private final BitSet loadedGroups = new BitSet();
+    private final BitSet loadedWords = new BitSet();
     private @Nullable WordSource source;
-    private int wordCount;
     private int firstRow;
     private int start;
     private int end;
@@ -21,13 +20,12 @@ final class RowUnpacker {
     }
 
     /** Makes {@link #unpackColumn} write the rows of {@code rows} from {@code newFirstRow} on to {@code [newStart, newEnd)}. */
-    void selectRows(@Nullable WordSource rows, RowLayout layout, int newFirstRow, int newStart, int newEnd) {
+    void selectRows(@Nullable WordSource rows, int newFirstRow, int newStart, int newEnd) {
         source = rows;
-        wordCount = layout.getWordCount();
         firstRow = newFirstRow;
         start = newStart;
         end = newEnd;
-        loadedGroups.clear();
+        loadedWords.clear();
     }
 
     /** {@code target} must have room for the range. It gets marks and high words only if one of these rows needs them. */
@@ -51,11 +49,11 @@ final class RowUnpacker {
         if (field.bitCount() == 0) {
             return LongArrays.EMPTY_ARRAY;
         }
-        if (!loadedGroups.get(field.wordIndex() / WordGroup.MAX_SIZE)) {
-            loadedGroups.set(field.wordIndex() / WordGroup.MAX_SIZE);
-            WordGroup group = new WordGroup(field.wordIndex(), wordCount, wordArrays, end);
-            Objects.requireNonNull(source).readWords(group, firstRow, start, end);
+        long[] words = wordArrays.getArray(field.wordIndex(), end);
+        if (!loadedWords.get(field.wordIndex())) {
+            loadedWords.set(field.wordIndex());
+            Objects.requireNonNull(source).readWords(field.wordIndex(), firstRow, words, start, end);
         }
-        return wordArrays.getArray(field.wordIndex(), end);
+        return words;
     }
 }

@@ -67,9 +67,9 @@ public final class TileSortOperator implements Operator {
             return;
         }
         grouper.loadKeys(keys, rowCount);
-        for (RowOrder.Section section : grouper.groupRows(RowMask.listAllRows(), 0, rowCount)) {
+        for (Section section : grouper.groupRows(RowMask.listAllRows(), 0, rowCount)) {
             sortedRowCount = section.end() - section.start();
-            System.arraycopy(section.rows(), section.start(), rowBuffer.get(), 0, sortedRowCount);
+            System.arraycopy(grouper.getOrder(), section.start(), rowBuffer.get(), 0, sortedRowCount);
             downstream.acceptBatch(sortedRowCount);
             borrower.returnBuffers();
         }

@@ -18,11 +18,21 @@ final class WordSorter {
     private static final int MAX_BUCKET_BITS = 20;
 
     private long[] entries = {};
-    private long[] unsortedEntries = {};
     private int[] offsets = {};
 
+    /** How a word's distance from {@code minWord} becomes its bucket, and the leading bits of its entry. */
+    private record Digits(long minWord, int bucketShift, int droppedBits, int rowBits) {
+        int getBucket(long word) {
+            return (int) ((word - minWord) >>> bucketShift);
+        }
+
+        long createEntry(long word, int row) {
+            return (((word - minWord) >>> droppedBits) << rowBits) | row;
+        }
+    }
+
     long getRetainedBytes() {
-        return ((long) entries.length + unsortedEntries.length) * Long.BYTES + (long) offsets.length * Integer.BYTES;
+        return (long) entries.length * Long.BYTES + (long) offsets.length * Integer.BYTES;
     }
 
     /** Sorts {@code [start, end)} of {@code rows}, which are indexes of {@code words}. */
@@ -37,55 +47,37 @@ final class WordSorter {
             return;
         }
         entries = LongArrays.grow(entries, end, 0);
-        unsortedEntries = LongArrays.grow(unsortedEntries, end, 0);
         int rowBits = BitField.countBits(words.length);
-        int droppedBits = Math.max(0, BitField.countBits(maxWord - minWord) + rowBits - (Long.SIZE - 1));
-        for (int i = start; i < end; i++) {
-            unsortedEntries[i] = (((words[rows[i]] - minWord) >>> droppedBits) << rowBits) | rows[i];
-        }
-        sortEntries(start, end, rowBits, 0, (maxWord - minWord) >>> droppedBits);
-        long rowMask = (1L << rowBits) - 1;
-        for (int i = start; i < end; i++) {
-            rows[i] = (int) (entries[i] & rowMask);
-        }
-        for (int first = start, next = start; droppedBits > 0 && first < end; first = next) {
-            while (next < end && (entries[next] ^ entries[first]) >>> rowBits == 0) {
-                next++;
-            }
-            if (next - first > 1) {
-                sortRows(words, rows, first, next);
-            }
-        }
-    }
-
-    /** Moves a range of {@code unsortedEntries}, whose leading bits are in {@code [min, max]}, to {@code entries}. */
-    private void sortEntries(int start, int end, int rowBits, long min, long max) {
-        if (end - start <= MAX_INSERTION_ROWS) {
-            System.arraycopy(unsortedEntries, start, entries, start, end - start);
-            insertEntries(start, end, rowBits);
+        int rangeBits = BitField.countBits(maxWord - minWord);
+        int bucketBits = Math.min(BitField.countBits((long) end - start), MAX_BUCKET_BITS);
+        var digits = new Digits(
+                minWord,
+                Math.max(0, rangeBits - bucketBits),
+                Math.max(0, rangeBits + rowBits - (Long.SIZE - 1)),
+                rowBits);
+        IntArrayList largeBuckets = assignOffsets(words, rows, start, end, digits, digits.getBucket(maxWord) + 1);
+        distributeRows(words, rows, start, end, digits);
+        if (digits.bucketShift == 0) {
+            extractRows(rows, start, end, rowBits);
             return;
         }
-        int bucketBits = Math.min(BitField.countBits((long) end - start), MAX_BUCKET_BITS);
-        int shift = Math.max(0, BitField.countBits(max - min) - bucketBits);
-        int bucketCount = (int) ((max - min) >>> shift) + 1;
-        IntArrayList largeBuckets = distributeEntries(start, end, min << rowBits, rowBits + shift, bucketCount);
-        if (shift > 0) {
-            for (int i = 0; i < largeBuckets.size(); i += 2) {
-                sortBucket(largeBuckets.getInt(i), largeBuckets.getInt(i + 1), rowBits);
-            }
-            insertEntries(start, end, rowBits);
+        int first = start;
+        for (int i = 0; i < largeBuckets.size(); i += 2) {
+            finishSmallBuckets(words, rows, first, largeBuckets.getInt(i), digits);
+            first = largeBuckets.getInt(i + 1);
+            extractRows(rows, largeBuckets.getInt(i), first, rowBits);
+            sortRows(words, rows, largeBuckets.getInt(i), first);
         }
+        finishSmallBuckets(words, rows, first, end, digits);
     }
 
-    /** Performs a counting sort, and returns the start and the end of each bucket that is too large for insertions. */
-    private IntArrayList distributeEntries(int start, int end, long base, int shift, int bucketCount) {
+    /** Fills {@code offsets}, and returns the start and the end of each bucket that is too large for insertions. */
+    private IntArrayList assignOffsets(long[] words, int[] rows, int start, int end, Digits digits, int bucketCount) {
         offsets = IntArrays.grow(offsets, bucketCount, 0);
         int[] counts = offsets;
-        long[] source = unsortedEntries;
-        long[] target = entries;
         Arrays.fill(counts, 0, bucketCount, 0);
         for (int i = start; i < end; i++) {
-            counts[(int) ((source[i] - base) >>> shift)]++;
+            counts[digits.getBucket(words[rows[i]])]++;
         }
         IntArrayList largeBuckets = new IntArrayList();
         for (int bucket = 0, offset = start; bucket < bucketCount; bucket++) {
@@ -97,22 +89,36 @@ final class WordSorter {
             }
             offset += count;
         }
-        for (int i = start; i < end; i++) {
-            target[counts[(int) ((source[i] - base) >>> shift)]++] = source[i];
-        }
         return largeBuckets;
     }
 
-    private void sortBucket(int start, int end, int rowBits) {
-        long min = Long.MAX_VALUE;
-        long max = 0;
+    private void distributeRows(long[] words, int[] rows, int start, int end, Digits digits) {
+        int[] nextIndexes = offsets;
+        long[] target = entries;
         for (int i = start; i < end; i++) {
-            min = Math.min(min, entries[i]);
-            max = Math.max(max, entries[i]);
+            long word = words[rows[i]];
+            target[nextIndexes[digits.getBucket(word)]++] = digits.createEntry(word, rows[i]);
         }
-        if (min >>> rowBits < max >>> rowBits) {
-            System.arraycopy(entries, start, unsortedEntries, start, end - start);
-            sortEntries(start, end, rowBits, min >>> rowBits, max >>> rowBits);
+    }
+
+    /** Sorts a range of entries without a large bucket, and writes it to {@code rows}. */
+    private void finishSmallBuckets(long[] words, int[] rows, int start, int end, Digits digits) {
+        insertEntries(start, end, digits.rowBits);
+        extractRows(rows, start, end, digits.rowBits);
+        for (int first = start, next = start; digits.droppedBits > 0 && first < end; first = next) {
+            while (next < end && (entries[next] ^ entries[first]) >>> digits.rowBits == 0) {
+                next++;
+            }
+            if (next - first > 1) {
+                sortRows(words, rows, first, next);
+            }
+        }
+    }
+
+    private void extractRows(int[] rows, int start, int end, int rowBits) {
+        int rowMask = (int) ((1L << rowBits) - 1);
+        for (int i = start; i < end; i++) {
+            rows[i] = (int) entries[i] & rowMask;
         }
     }
 

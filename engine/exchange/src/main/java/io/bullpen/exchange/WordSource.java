@@ -3,9 +3,6 @@ package io.bullpen.exchange;
 /** A list of packed rows. */
 @FunctionalInterface
 interface WordSource {
-    /**
-     * Copies one {@link WordGroup} of the rows from {@code firstRow} on to {@code [start, end)} of its arrays. Bits beyond the
-     * fields of a word are unspecified.
-     */
-    void readWords(WordGroup group, int firstRow, int start, int end);
+    /** Copies one word of each row from {@code firstRow} on to {@code [start, end)} of {@code target}. Bits beyond its fields are unspecified. */
+    void readWords(int wordIndex, int firstRow, long[] target, int start, int end);
 }

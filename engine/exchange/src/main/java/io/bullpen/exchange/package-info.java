@@ -2,8 +2,8 @@
  * Moves the rows of a step between tasks, and emits them in tiles.
  *
  * <pre>
- * sending stage, once per input:      batch --RowPacker--> PackedRows
- *                once per channel:    RowRouter --> a RowBlock per task: row indexes within a worker, and otherwise a frame
+ * sending stage, once per input:      batch --RowPacker--> WordArrays
+ *                once per channel:    RowRouter --> a RowBlock per task: by reference within a worker, and otherwise a frame
  * receiving stage, once per channel:  RowBlocks --> ReceivedRows --TimeSorter--> event order
  *                  once per key set:  KeySorter --> ExchangeReceiver --RowUnpacker--> tiles
  * </pre>

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Connects the operators of one exchange in several tasks. Rows are lists of boxed values. */
@@ -134,11 +135,11 @@ final class ExchangeHarness {
         }
 
         @Override
-        public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+        public boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
             if (receiver / 2 != sender / 2) {
                 return false;
             }
-            addFrame(receiver, new StageChannel.Frame(sender, ByteSlice.EMPTY, rows));
+            addFrame(receiver, new StageChannel.Frame(sender, ByteSlice.EMPTY, rows.get()));
             return true;
         }
 

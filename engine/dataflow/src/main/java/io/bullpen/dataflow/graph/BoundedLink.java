@@ -9,6 +9,7 @@ import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,12 @@ final class BoundedLink implements StageLink {
             }
 
             @Override
-            public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
-                boolean shared = outbox.tryShareRows(receiver, rows);
-                addSentBytes(shared ? rows.getByteCount() : 0);
-                return shared;
+            public boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
+                return outbox.tryShareRows(receiver, () -> {
+                    StageChannel.SharedRows shared = rows.get();
+                    addSentBytes(shared.getByteCount());
+                    return shared;
+                });
             }
         };
     }

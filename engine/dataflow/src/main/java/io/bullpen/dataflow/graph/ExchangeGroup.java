@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -54,13 +55,13 @@ final class ExchangeGroup implements StageLink {
             }
 
             @Override
-            public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+            public boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
                 if (!location.localTasks().test(receiver)) {
                     return false;
                 }
                 sharedFramesByReceiver
                         .computeIfAbsent(receiver, _ -> new ArrayList<>())
-                        .add(new StageMessage.SharedFrame(channelIndex, rows));
+                        .add(new StageMessage.SharedFrame(channelIndex, rows.get()));
                 return true;
             }
         };
