@@ -69,9 +69,6 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--threads", description = "Number of threads that run the tasks of a stage.")
     private int threadCount = 1;
 
-    @Option(names = "--query-groups", description = "Above 1, about the number of work items per task and stage.")
-    private int queryGroupCount = 1;
-
     @Option(names = "--rate", description = "Events per second of event time.")
     private long rate = Schedule.DEFAULT_RATE;
 
@@ -114,7 +111,6 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 taskCount,
                 workerCount,
                 threadCount,
-                queryGroupCount,
                 rate,
                 stepMillis,
                 warmUpSeconds,

@@ -54,7 +54,6 @@ public final class GraphBenchmark {
             int taskCount,
             int workerCount,
             int threadCount,
-            int queryGroupCount,
             long rate,
             int stepMillis,
             int warmUpSeconds,
@@ -97,7 +96,8 @@ public final class GraphBenchmark {
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
         try (ExecutorService executor = Executors.newFixedThreadPool(settings.threadCount())) {
-            GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0), executor);
+            GraphTasks tasks = new GraphTasks(
+                    workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0), executor);
             runSteps(workload, tasks, createFeed(stream, settings.seed()))
                     .printReport(out, (double) settings.rate() * settings.measuredSeconds());
             printMemory(out, tasks);

@@ -5,6 +5,7 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.TaskLocation;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.generator.options.Destination;
@@ -14,60 +15,42 @@ import io.bullpen.runtime.Step;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
-/**
- * Runs work items on a pool. An item is one stage of one group of queries on one shard. It waits only for the preceding stage of
- * its own group, and the item that took longest in the previous step starts first.
- */
+/** Runs the graphs of all tasks stage by stage, and adds up what they cost and produce. */
 final class GraphTasks {
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    private final PlannedWorkload workload;
+    private final PlanChoices choices;
     private final Executor executor;
-    private final List<List<Shard>> shardsByGroup = new ArrayList<>();
-    private final Queue<Item> readyItems = new PriorityQueue<>(Comparator.comparingLong(item -> -item.expectedNanos));
+    private final List<TaskGraph> graphs = new ArrayList<>();
+    private final List<DecodedRows> sources = new ArrayList<>();
 
-    /** The arrays have an element per stage, from the last step. */
-    private static final class Shard {
-        final TaskGraph graph;
-        final DecodedRows source;
-        final long[] cpuNanos;
-        final TaskGraph.StageOutput[] outputs;
+    /** What one task produced in one stage. */
+    private record TimedOutput(TaskGraph.StageOutput output, long cpuNanos) {}
 
-        Shard(TaskGraph graph, DecodedRows source) {
-            this.graph = graph;
-            this.source = source;
-            cpuNanos = new long[graph.getStageCount()];
-            outputs = new TaskGraph.StageOutput[graph.getStageCount()];
-        }
-    }
-
-    private record Item(long expectedNanos, Runnable action, CompletableFuture<Void> completion) {}
-
+    /** Creates the tasks. {@code executor} runs their stages, each on one thread. */
     GraphTasks(
             PlannedWorkload workload,
             PlanChoices choices,
-            GraphBenchmark.Settings settings,
+            int taskCount,
+            int workerCount,
             long startNanos,
             Executor executor) {
         this.executor = executor;
-        int workerCount = settings.workerCount();
-        for (PhysicalPlan plan :
-                PlanDivider.dividePlan(workload.buildPlan(startNanos, choices), settings.queryGroupCount())) {
-            List<Shard> shards = new ArrayList<>();
-            for (int task = 0; task < settings.taskCount(); task++) {
-                int worker = task % workerCount;
-                var location = new TaskLocation(task, settings.taskCount(), other -> other % workerCount == worker);
-                shards.add(new Shard(
-                        OperatorGraph.create(plan, workload.referenceRows(), location, PageStore.createUnlimited()),
-                        new DecodedRows(workload.stream())));
-            }
-            shardsByGroup.add(shards);
+        this.workload = workload;
+        this.choices = choices;
+        PhysicalPlan plan = workload.buildPlan(startNanos, choices);
+        for (int task = 0; task < taskCount; task++) {
+            int worker = task % workerCount;
+            var location = new TaskLocation(task, taskCount, other -> other % workerCount == worker);
+            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), location, PageStore.createUnlimited()));
+            sources.add(new DecodedRows(workload.stream()));
         }
     }
 
@@ -75,108 +58,82 @@ final class GraphTasks {
         return KeyGroups.getOwner(KeyGroups.getFirst(partition, Destination.DEFAULT.partitionCount()), taskCount);
     }
 
-    /** Moves the records of each partition to the shard that reads it, in every group. */
+    /** Moves the records of each partition to the task that reads it. */
     void receiveRecords(ByteWriter[] partitions) {
-        shardsByGroup.parallelStream().forEach(shards -> {
-            for (int partition = 0; partition < partitions.length; partition++) {
-                shards.get(getReaderTask(partition, shards.size()))
-                        .source
-                        .decodeRecords(partition, partitions[partition].toSlice());
-            }
-        });
-        for (ByteWriter partition : partitions) {
-            partition.setLength(0);
+        for (int partition = 0; partition < partitions.length; partition++) {
+            sources.get(getReaderTask(partition, graphs.size()))
+                    .decodeRecords(partition, partitions[partition].toSlice());
+            partitions[partition].setLength(0);
         }
     }
 
     void runStep(Step step, GraphTotals totals) {
-        long startNanos = System.nanoTime();
-        shardsByGroup.stream()
-                .map(shards -> startStages(shards, 0, step))
-                .toList()
-                .forEach(CompletableFuture::join);
-        totals.addElapsedTime(System.nanoTime() - startNanos);
-        int index = 0;
-        for (List<Shard> shards : shardsByGroup) {
-            for (Shard shard : shards) {
-                for (int stage = 0; stage < shard.outputs.length; stage++) {
-                    totals.addCpuTime("stage " + stage, shard.cpuNanos[stage]);
-                    totals.addTaskLoad(index, shard.outputs[stage].computedRowCount(), shard.cpuNanos[stage]);
-                    totals.addOutput(shard.outputs[stage]);
-                }
-                index++;
-            }
+        List<TaskGraph.StageOutput> outputs = List.of();
+        for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
+            outputs = runStage(stage, step, outputs, totals);
+            outputs.forEach(totals::addOutput);
         }
     }
 
     void writeCheckpoint(GraphTotals totals) {
-        for (List<Shard> shards : shardsByGroup) {
-            for (Shard shard : shards) {
-                for (int stage = 0; stage < shard.outputs.length; stage++) {
-                    shard.graph
-                            .writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH)
-                            .release();
-                }
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        long byteCount = 0;
+        for (TaskGraph graph : graphs) {
+            for (int stage = 0; stage < graph.getStageCount(); stage++) {
+                PageList state = graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH);
+                byteCount += state.getLength()
+                        + state.listPageFiles().stream()
+                                .mapToLong(file -> file.takeBytes().length())
+                                .sum();
+                state.release();
             }
         }
-        totals.addCheckpoint(0);
+        totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);
+        totals.addCheckpoint(byteCount);
     }
 
     void switchPlan(long timeNanos) {
-        throw new UnsupportedOperationException("the prototype cannot change its plan at timeNanos " + timeNanos);
+        PhysicalPlan plan = workload.buildPlan(timeNanos, choices);
+        graphs.replaceAll(graph -> graph.switchPlan(plan, workload.referenceRows()));
     }
 
     long getRetainedBytes() {
-        return shardsByGroup.stream()
-                .flatMap(List::stream)
-                .mapToLong(shard -> shard.graph.getRetainedBytes())
-                .sum();
+        return graphs.stream().mapToLong(TaskGraph::getRetainedBytes).sum();
     }
 
-    private CompletableFuture<Void> startStages(List<Shard> shards, int stage, Step step) {
-        if (stage == shards.getFirst().outputs.length) {
-            return CompletableFuture.completedFuture(null);
+    private List<TaskGraph.StageOutput> runStage(
+            int stage, Step step, List<TaskGraph.StageOutput> sent, GraphTotals totals) {
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<TimedOutput>> running = IntStream.range(0, graphs.size())
+                .mapToObj(task -> CompletableFuture.supplyAsync(() -> timeTask(task, stage, step, sent), executor))
+                .toList();
+        List<TimedOutput> results =
+                running.stream().map(CompletableFuture::join).toList();
+        totals.addElapsedTime(System.nanoTime() - startNanos);
+        totals.addCpuTime(
+                "stage " + stage,
+                results.stream().mapToLong(TimedOutput::cpuNanos).sum());
+        for (int task = 0; task < results.size(); task++) {
+            totals.addTaskLoad(task, results.get(task).output.computedRowCount(), results.get(task).cpuNanos);
         }
-        List<Item> items = new ArrayList<>();
-        for (int index = 0; index < shards.size(); index++) {
-            int task = index;
-            // The source stage precedes all others, because every item of its group waits for it.
-            long expectedNanos = stage == 0 ? Long.MAX_VALUE : shards.get(task).cpuNanos[stage];
-            items.add(new Item(expectedNanos, () -> runItem(shards, task, stage, step), new CompletableFuture<>()));
-        }
-        synchronized (readyItems) {
-            readyItems.addAll(items);
-        }
-        items.forEach(_ -> executor.execute(this::runLongestItem));
-        return CompletableFuture.allOf(items.stream().map(Item::completion).toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> startStages(shards, stage + 1, step));
+        return results.stream().map(TimedOutput::output).toList();
     }
 
-    private void runLongestItem() {
-        Item item;
-        synchronized (readyItems) {
-            item = readyItems.remove();
-        }
-        item.completion.completeAsync(
-                () -> {
-                    item.action.run();
-                    return null;
-                },
-                Runnable::run);
-    }
-
-    private static void runItem(List<Shard> shards, int task, int stage, Step step) {
-        Shard shard = shards.get(task);
+    private TimedOutput timeTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
         long startNanos = THREADS.getCurrentThreadCpuTime();
-        shard.outputs[stage] = stage == 0
-                ? shard.graph.runSourceStage(step, shard.source)
-                : shard.graph.runStage(
-                        stage,
-                        step,
-                        shards.stream()
-                                .map(sender ->
-                                        sender.outputs[stage - 1].messages().get(task))
-                                .toList());
-        shard.cpuNanos[stage] = THREADS.getCurrentThreadCpuTime() - startNanos;
+        TaskGraph.StageOutput output = runTask(task, stage, step, sent);
+        return new TimedOutput(output, THREADS.getCurrentThreadCpuTime() - startNanos);
+    }
+
+    private TaskGraph.StageOutput runTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        return stage == 0
+                ? graphs.get(task).runSourceStage(step, sources.get(task))
+                : graphs.get(task)
+                        .runStage(
+                                stage,
+                                step,
+                                sent.stream()
+                                        .map(sender -> sender.messages().get(task))
+                                        .toList());
     }
 }
