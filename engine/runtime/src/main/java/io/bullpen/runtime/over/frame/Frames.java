@@ -122,16 +122,7 @@ public final class Frames {
      */
     public ValueArray loadLeavingValues(int[] leavingEnds) {
         countLeavingValues(leavingEnds);
-        prefetchOldestValues();
-        loadedValues.reset(leavingEnds[runs.getRowCount() - 1], values.isWide());
-        RunCursor cursor = createCursor();
-        int index = 0;
-        for (int run = 0; run < runs.getCount(); run++) {
-            int count = leavingEnds[runs.getEnd(run) - 1] - index;
-            cursor.seekRun(run);
-            cursor.copyValues(runs.getStart(run) - previousSizes[run], count, loadedValues, index);
-            index += count;
-        }
+        getHistory().loadRanges(runs, rings, values, previousSizes, leavingEnds, frame, loadedValues);
         return loadedValues;
     }
 

@@ -5,6 +5,9 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.over.block.ValueArray;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Bit-packs {@link #CHUNK_ROWS} words. The <em>terms</em> are the words that are not NULL or, if their range is smaller, the
@@ -22,6 +25,7 @@ final class ChunkCodec {
     /** Follows the bytes of a chunk that is decoded, because a code is loaded as a whole word. */
     static final int PADDING_BYTES = Long.BYTES;
 
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final int NULLS = 1;
     private static final int DIFFERENCES = 2;
 
@@ -30,20 +34,22 @@ final class ChunkCodec {
 
     private static final int UNIT_SAMPLE_COUNT = 6;
 
-    private final long[] terms = new long[CHUNK_ROWS];
+    private final long[] terms = new long[CHUNK_ROWS + 1];
     private final long[] differences = new long[CHUNK_ROWS];
     private final long[] nullBits = new long[CHUNK_ROWS / Long.SIZE];
 
     void writeWords(ByteWriter target, long[] words) {
         int count = removeNulls(words);
         int differenceCount = Math.max(count - 1, 0);
-        for (int i = 0; i < differenceCount; i++) {
-            differences[i] = terms[i + 1] - terms[i];
+        for (int i = 0; i < CHUNK_ROWS; i += LONGS.length()) {
+            LongVector.fromArray(LONGS, terms, i + 1)
+                    .sub(LongVector.fromArray(LONGS, terms, i))
+                    .intoArray(differences, i);
         }
         long minWord = findMin(terms, count);
         long minDifference = findMin(differences, differenceCount);
-        long wordRange = findMax(terms, count) - minWord;
-        long differenceRange = findMax(differences, differenceCount) - minDifference;
+        long wordRange = findMax(terms) - minWord;
+        long differenceRange = findMax(differences) - minDifference;
         boolean usesDifferences = differenceCount > 0 && Long.compareUnsigned(differenceRange, wordRange) < 0;
         target.writeByte((count < CHUNK_ROWS ? NULLS : 0) | (usesDifferences ? DIFFERENCES : 0));
         for (int i = 0; count < CHUNK_ROWS && i < nullBits.length; i++) {
@@ -100,8 +106,8 @@ final class ChunkCodec {
 
     /** Overwrites {@code values} with their codes. {@code range} is unsigned. */
     private static void writeTerms(ByteWriter target, long[] values, int count, long base, long range) {
-        for (int i = 0; i < count; i++) {
-            values[i] -= base;
+        for (int i = 0; i < CHUNK_ROWS; i += LONGS.length()) {
+            LongVector.fromArray(LONGS, values, i).sub(base).intoArray(values, i);
         }
         long unit = range > 1 ? divideByUnit(values, count, range) : 1;
         int width = Long.SIZE - Long.numberOfLeadingZeros(range / unit);
@@ -170,14 +176,16 @@ final class ChunkCodec {
         return unit;
     }
 
+    /** Is Stein's algorithm, which needs no division. Requires a positive {@code first}. */
     private static long computeGreatestCommonDivisor(long first, long second) {
-        long divisor = first;
-        for (long remainder = second; remainder != 0; ) {
-            long next = divisor % remainder;
-            divisor = remainder;
-            remainder = next;
+        long odd = first >>> Long.numberOfTrailingZeros(first);
+        for (long other = second; other != 0; ) {
+            other >>>= Long.numberOfTrailingZeros(other);
+            long difference = Math.abs(other - odd);
+            odd = Math.min(odd, other);
+            other = difference;
         }
-        return divisor;
+        return odd << Long.numberOfTrailingZeros(first | second);
     }
 
     /** Returns the inverse modulo 2^64. Each Newton step doubles the 3 bits that are correct at first. */
@@ -189,19 +197,22 @@ final class ChunkCodec {
         return inverse;
     }
 
+    /** Fills the elements of {@code values} from {@code count} with the first one. */
     private static long findMin(long[] values, int count) {
-        long min = Long.MAX_VALUE;
-        for (int i = 0; i < count; i++) {
-            min = Math.min(min, values[i]);
+        Arrays.fill(values, count, CHUNK_ROWS, values[0]);
+        LongVector min = LongVector.fromArray(LONGS, values, 0);
+        for (int i = LONGS.length(); i < CHUNK_ROWS; i += LONGS.length()) {
+            min = min.min(LongVector.fromArray(LONGS, values, i));
         }
-        return min;
+        return min.reduceLanes(VectorOperators.MIN);
     }
 
-    private static long findMax(long[] values, int count) {
-        long max = Long.MIN_VALUE;
-        for (int i = 0; i < count; i++) {
-            max = Math.max(max, values[i]);
+    /** Follows {@link #findMin}. */
+    private static long findMax(long[] values) {
+        LongVector max = LongVector.fromArray(LONGS, values, 0);
+        for (int i = LONGS.length(); i < CHUNK_ROWS; i += LONGS.length()) {
+            max = max.max(LongVector.fromArray(LONGS, values, i));
         }
-        return max;
+        return max.reduceLanes(VectorOperators.MAX);
     }
 }

@@ -44,6 +44,10 @@ final class ChunkLog {
     private long writtenAddress;
     private int inspectedKeyId;
     private int inspectedIndex;
+    private long lowestInspectedAddress;
+
+    /** The lowest address that the last whole pass of inspections has found. No pass runs while that is recent enough. */
+    private long lowestAddress;
 
     /** The highest address that has been discarded, after which the next chunks are probably read. */
     private long frontAddress;
@@ -174,11 +178,15 @@ final class ChunkLog {
     /** Moves chunks to the end that have outlived most of their neighbors, because each would keep a whole page. */
     private void relocateOldChunks() {
         long minAddress = log.getEndAddress() - log.getLiveBytes() * 3 / 2 - MIN_RELOCATION_DISTANCE;
-        for (int i = 0; i < INSPECTIONS_PER_APPEND; i++) {
+        for (int i = 0; i < INSPECTIONS_PER_APPEND && minAddress > lowestAddress; i++) {
             long[] directory = getDirectory(inspectedKeyId);
             if (++inspectedIndex >= directory.length) {
                 inspectedKeyId = inspectedKeyId + 1 < directories.length ? inspectedKeyId + 1 : 0;
                 inspectedIndex = -1;
+                if (inspectedKeyId == 0) {
+                    lowestAddress = lowestInspectedAddress;
+                    lowestInspectedAddress = log.getEndAddress();
+                }
                 continue;
             }
             long location = directory[inspectedIndex];
@@ -187,6 +195,8 @@ final class ChunkLog {
                 directory[inspectedIndex] = appendBytes(bytes, length);
                 discardChunk(log, location);
                 relocatedKeys.set(inspectedKeyId);
+            } else if (location != 0) {
+                lowestInspectedAddress = Math.min(lowestInspectedAddress, getAddress(location));
             }
         }
     }

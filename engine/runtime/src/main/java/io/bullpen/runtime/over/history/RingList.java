@@ -123,6 +123,15 @@ public final class RingList {
         }
     }
 
+    /** Writes the addresses from {@code address} to the indexes {@code [start, end)} of {@code target}, and to some later ones. */
+    static void listAddresses(int address, int[] target, int start, int end) {
+        int index = start;
+        do {
+            LANE_INDEXES.add(address + index - start).intoArray(target, index);
+            index += INTS.length();
+        } while (index < end);
+    }
+
     private static void extractBits(long[] source, int count, int shift, int mask, int[] target) {
         for (int i = 0; i < count; i++) {
             target[i] = (int) (source[i] >>> shift) & mask;

@@ -2,6 +2,7 @@ package io.bullpen.runtime.over.history;
 
 import static io.bullpen.runtime.over.history.ChunkCodec.CHUNK_ROWS;
 
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.over.block.KeyRuns;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -52,7 +54,7 @@ public final class RowHistory {
         int[] addresses = {};
         int[] storedCounts = {};
         int[] keptCounts = {};
-        int[] growingRuns = {};
+        int[] runIndexes = {};
         long[] codes = {};
 
         long[] reserveCodes(int count) {
@@ -237,6 +239,56 @@ public final class RowHistory {
         }
     }
 
+    /**
+     * Replaces {@code target} by consecutive values of each run's key, from the one {@code distances[run]} before the run.
+     *
+     * @param rowEnds has, at the last row of each run, the index in {@code target} at which the values of that run end
+     */
+    public void loadRanges(
+            KeyRuns runs,
+            RingList list,
+            ValueArray values,
+            int[] distances,
+            int[] rowEnds,
+            Object frame,
+            ValueArray target) {
+        int totalCount = rowEnds[runs.getRowCount() - 1];
+        target.reset(totalCount, isWide());
+        RunCursor cursor = createCursor(runs, list, values, frame);
+        Buffers borrowed = buffers.get();
+        borrowed.runIndexes = IntArrays.grow(borrowed.runIndexes, runs.getCount(), 0);
+        int[] copiedRuns = borrowed.runIndexes;
+        int copiedCount = 0;
+        if (Runs.areLong(runs.getCount(), totalCount)) {
+            prefetchValues(runs, list, distances, Integer.MAX_VALUE, frame);
+            for (; copiedCount < runs.getCount(); copiedCount++) {
+                copiedRuns[copiedCount] = copiedCount;
+            }
+        } else {
+            int[] addresses = borrowed.reserveAddresses(totalCount);
+            for (int run = 0, index = 0; run < runs.getCount(); run++) {
+                int end = rowEnds[runs.getEnd(run) - 1];
+                cursor.seekRun(run);
+                int address = cursor.findAdjacentValues(runs.getStart(run) - distances[run], end - index);
+                if (address >= 0) {
+                    RingList.listAddresses(address, addresses, index, end);
+                } else if (end > index) {
+                    Arrays.fill(addresses, index, end, RingStore.NULL_ADDRESS);
+                    copiedRuns[copiedCount++] = run;
+                }
+                index = end;
+            }
+            gatherValues(addresses, totalCount, target);
+        }
+        for (int i = 0; i < copiedCount; i++) {
+            int run = copiedRuns[i];
+            int index = run == 0 ? 0 : rowEnds[runs.getStart(run) - 1];
+            cursor.seekRun(run);
+            cursor.copyValues(
+                    runs.getStart(run) - distances[run], rowEnds[runs.getEnd(run) - 1] - index, target, index);
+        }
+    }
+
     /** Replaces {@code target} by as many of the last values of each key of {@code runs} as its run has rows. */
     void loadLastValues(KeyRuns runs, RingList list, ValueArray target) {
         target.reset(runs.getRowCount(), isWide());
@@ -380,7 +432,9 @@ public final class RowHistory {
         RunCursor cursor = createCursor(runs, list, values, null);
         for (int run = 0; run < runs.getCount(); run++) {
             int keptCount = Math.min(counts.keptCounts[run], list.ringSizes[run]);
-            sealed.trimKey(runs.getKeyId(run), counts.keptCounts[run] - keptCount);
+            if (list.sizes[run] > list.ringSizes[run]) {
+                sealed.trimKey(runs.getKeyId(run), counts.keptCounts[run] - keptCount);
+            }
             int size = keptCount + counts.storedCounts[run];
             for (; size > maxCapacity; size -= CHUNK_ROWS) {
                 cursor.seekRun(run);
@@ -392,8 +446,8 @@ public final class RowHistory {
     }
 
     private void growRings(int runCount, RingList list, Buffers counts) {
-        int[] growingRuns = IntArrays.grow(counts.growingRuns, runCount, 0);
-        counts.growingRuns = growingRuns;
+        int[] growingRuns = IntArrays.grow(counts.runIndexes, runCount, 0);
+        counts.runIndexes = growingRuns;
         int growingCount = list.listGrowingRuns(runCount, counts.keptCounts, counts.storedCounts, growingRuns);
         int[] addresses = counts.reserveAddresses(2 * growingCount);
         for (int i = 0; i < growingCount; i++) {

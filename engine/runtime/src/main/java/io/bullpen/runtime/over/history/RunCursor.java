@@ -21,6 +21,11 @@ public final class RunCursor {
     private int capacity;
     private int head;
 
+    // The positions from the start to the end of the segment have consecutive addresses.
+    private int segmentStart;
+    private int segmentEnd;
+    private int segmentOffset;
+
     RunCursor(
             KeyRuns runs,
             ValueArray block,
@@ -44,6 +49,7 @@ public final class RunCursor {
         firstAddress = rings.firstAddresses[run];
         capacity = rings.capacities[run];
         head = rings.heads[run];
+        segmentEnd = Integer.MIN_VALUE;
     }
 
     public boolean isNull(int position) {
@@ -72,10 +78,7 @@ public final class RunCursor {
         int next = position;
         for (int end = Math.min(position + count, runStart); next < end; ) {
             int address = loadAddress(next);
-            int adjacentCount = next < ringStart
-                    ? ((ringStart - next - 1) & (ChunkCodec.CHUNK_ROWS - 1)) + 1
-                    : firstAddress + capacity - address;
-            int copiedCount = Math.min(adjacentCount, end - next);
+            int copiedCount = Math.min(segmentEnd, end) - next;
             for (int lane = 0; lane < lanes.length; lane++) {
                 lanes[lane].loadWords(address, copiedCount, target.getLane(lane), index + next - position);
             }
@@ -86,6 +89,12 @@ public final class RunCursor {
         }
     }
 
+    /** Returns the address of {@code position} if {@code count} values of the history are adjacent from there, and otherwise -1. */
+    int findAdjacentValues(int position, int count) {
+        int address = position < runStart ? loadAddress(position) : -1;
+        return position + count <= segmentEnd ? address : -1;
+    }
+
     private long getLeadingWord(int position) {
         return position >= runStart
                 ? block.getLeadingWords()[position]
@@ -93,8 +102,22 @@ public final class RunCursor {
     }
 
     private int loadAddress(int position) {
-        return position >= ringStart
-                ? firstAddress + Ring.wrapIndex(head + position - runStart, capacity)
-                : Objects.requireNonNull(sealedRows).loadAddress(keyId, reader, ringStart - position);
+        if (position < segmentStart || position >= segmentEnd) {
+            loadSegment(position);
+        }
+        return position + segmentOffset;
+    }
+
+    private void loadSegment(int position) {
+        int address;
+        if (position >= ringStart) {
+            address = firstAddress + Ring.wrapIndex(head + position - runStart, capacity);
+            segmentEnd = Math.min(position + firstAddress + capacity - address, runStart);
+        } else {
+            address = Objects.requireNonNull(sealedRows).loadAddress(keyId, reader, ringStart - position);
+            segmentEnd = position + ((ringStart - position - 1) & (ChunkCodec.CHUNK_ROWS - 1)) + 1;
+        }
+        segmentStart = position;
+        segmentOffset = address - position;
     }
 }
