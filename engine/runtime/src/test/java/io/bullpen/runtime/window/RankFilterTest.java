@@ -72,7 +72,7 @@ class RankFilterTest {
         var harness = new OperatorHarness<>(
                 random,
                 (binder, downstream) -> {
-                    ExpressionScope input = (ExpressionScope) binder;
+                    ExpressionScope input = (ExpressionScope) binder.getOrigin().getScope();
                     ExpressionScope output = input.deriveScope(input);
                     output.addConsumer(downstream);
                     return FilterOperator.ofRowFilter(new RankFilter(plan, input), input, output);

@@ -12,6 +12,7 @@ import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.runtime.Step;
+import io.bullpen.state.PageFile;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ final class GraphTasks {
                 PageList state = graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH);
                 byteCount += state.getLength()
                         + state.listPageFiles().stream()
+                                .filter(PageFile::isFrozen)
                                 .mapToLong(file -> file.takeBytes().length())
                                 .sum();
                 state.release();
