@@ -91,6 +91,8 @@ One file per design decision, with the options, their measurements and the wrong
 - [Merging a catch-up dataflow into the primary](catch-up-merge.md)
 - [Keeping state across replacements and suspensions](replacement-and-suspension.md)
 - [Subscriptions and previews](reading.md)
+- [One reader for all subscribers](fan-out.md)
+- [Indexes](indexes.md)
 - [Time ranges, lineage and comparisons](replays.md)
 - [Serving PostgreSQL clients](postgresql-clients.md)
 - [Settings that work or fail, and sessions that end](session-settings.md)

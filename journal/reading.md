@@ -6,8 +6,8 @@ exhaust the leader's heap. The alternatives below were rejected by reasoning; on
 ## Where subscribers get rows
 
 Pushing rows from the sinks needs a queue per subscriber, and a rule for when it fills. Reading the result topic needs
-neither: the topic is the queue, and the cursor fetches when the socket has room. The cost is one more Kafka read per
-subscriber, and decoding on the coordinator.
+neither: the topic is the queue, and the cursor fetches when the socket has room. The first version fetched and decoded
+once per subscriber; now they [share one reader](fan-out.md).
 
 A resume position could be an event time or a vector of offsets. Result records need not contain their event time, and
 many share one, so it is offsets, in an extra column of every row. The first draft identified only the topic. Reading

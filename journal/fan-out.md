@@ -1,0 +1,35 @@
+# One reader for all subscribers
+
+**Problem.** Each subscriber fetched and decoded the whole result topic, and kept the few rows of its filter. With 300 subscribers, rows arrived
+after 6.7 s. The target was 10,000 subscribers of ten symbols each within 100 ms, on 4 cores.
+
+## Push or pull
+
+| Option | Outcome |
+| --- | --- |
+| One reader pushes into a queue per subscriber. A subscriber whose queue fills reads Kafka by itself until it has caught up. | Rejected by reasoning. After a failover all subscribers are behind, which makes 10,000 private readers. It also has two paths and a handover between them. |
+| The same, but a full queue disconnects | Rejected by reasoning. A resumed subscriber is behind as well. |
+| Decoded chunks in a shared cache. A subscriber is a vector of offsets, and pulls. | Chosen. A slow subscriber holds no rows, and one that is behind shares its fetches with the others. |
+
+A chunk links its rows by the hash of the key, so a subscriber visits only the rows of its keys, and is woken only by a chunk that has one.
+An index is one more subscriber, without a filter.
+
+The first version began the shared tail at the end of the partition. A test with an open transaction showed that this can lie after the last
+stable offset, where a new subscriber begins. The tail is now lowered to it.
+
+## Measurements
+
+`scripts/measure-serving subscribers 10000` on 4 cores of a machine with other load, one run each. The delay is counted from when a separate
+`read_committed` consumer sees the row. 100,000 rows/s are delivered, in one burst per second. No subscriber's rows differed from that consumer's.
+
+| Version | Median | p99 | CPU per subscriber and burst: session, event loop | Shared reader |
+| --- | --- | --- | --- | --- |
+| First | 175 ms | 345 ms | 60 µs, 30 µs | 55 ms/s |
+| `COPY` text without escaping where none is needed, hashes kept beside the links, larger chunks, no timer without authentication | 123 ms | 248 ms | 43 µs, 24 µs | 30 ms/s |
+
+Transparent huge pages saved no CPU time.
+
+The delay is the CPU time of a burst divided by the cores, because all bars of a second become visible together. One write to a loopback socket
+costs 15 to 19 µs in the kernel, so 10,000 of them take about 43 ms of 4 cores whatever the server does. The rest is cache misses: each subscriber
+wakes a virtual thread with a cold stack, and reads its rows from columns. Two steps were not tried: encoding each row once for all subscribers,
+and writing from the event loops without that thread.

@@ -1,0 +1,35 @@
+# Indexes
+
+**Problem.** The latest row of one symbol took a scan of the result topic, at 0.5 to 20 lookups/s. The target was 50,000/s with a p99 of 5 ms on
+4 cores, and twice PostgreSQL's rate. [docs/indexes.md](../docs/indexes.md#measurements) has the figures.
+
+## Where the rows are
+
+| Option | Outcome |
+| --- | --- |
+| Operator state on the workers | Rejected by reasoning. It is ahead of the commit, moves with its tasks, and costs a second network round trip. |
+| The heap of every coordinator, fed by the [shared reader](fan-out.md) | Chosen. It holds only committed rows, a standby answers at once after a failover, and the dataflow does not change. The size is limited by the heap. |
+
+## Durability
+
+| Option | Outcome |
+| --- | --- |
+| A compacted topic with one record per change | Rejected by reasoning. It writes every result a second time, and a restore takes as long as the broker's cleaner is behind. |
+| Whole snapshots with their position, paced at 2 MiB/s | Chosen. The result topic is the log, so a snapshot is needed only before that expires or grows long. |
+
+## Locks
+
+With 1.5 million keys and 200,000 results/s, and the server, pgbench and the feed on the same 3 cores:
+
+| Option | Lookups/s | p99 | Delay of the index |
+| --- | --- | --- | --- |
+| One fair read-write lock | 7,000 to 12,000 | 10 to 20 ms | up to 5 s |
+| A lookup takes only the monitor of its key's segment | 41,000 to 74,000 | 4.2 to 6.4 ms | not recorded |
+
+The likely cause is that each batch of the writer parked all event loops, and each of them had to be scheduled again before the next batch.
+The price of the change is that a lookup of several keys does not see them at one position.
+
+## The path of a lookup
+
+Other statements go from the event loop to the session's virtual thread and back. A lookup is recognized from its tokens, and answered on the
+event loop when the session is idle. What remains is mostly one `read` and one `write` system call, which PostgreSQL pays too, as does pgbench.
