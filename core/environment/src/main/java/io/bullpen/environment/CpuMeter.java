@@ -13,6 +13,6 @@ public interface CpuMeter {
     /** Returns the totals of all threads by name. Those that the JVM runs itself are named {@code jvm}. */
     List<ThreadTotals> listThreadTotals();
 
-    /** Keeps one metered thread busy for about 20 ms, so that the next sample shows the speed of an idle process too. */
+    /** Keeps one metered thread busy for about 20 ms, so that the next sample shows the speed of an idle process too. It may do nothing in a busy one. */
     void requestBenchmark();
 }

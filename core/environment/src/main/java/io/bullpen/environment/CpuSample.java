@@ -26,15 +26,18 @@ public record CpuSample(
         return computeShare(busyMicros, elapsedMicros);
     }
 
-    /**
-     * Returns the reference computations per millisecond that one thread could have completed. A process that uses its cores
-     * is not deprived of them, however long its threads wait for each other.
-     */
+    /** Returns the reference computations per millisecond that one thread could have completed. */
     public double computeSpeed() {
+        return computeCpuShare() * 1e6 / Math.max(1, referenceNanos);
+    }
+
+    /**
+     * Returns the part of a core that a thread with work has received. A process that uses its cores is not deprived of them,
+     * however long its threads wait for each other.
+     */
+    public double computeCpuShare() {
         double threadShare = busyMicros < MIN_BUSY_MICROS ? 1 : computeShare(cpuMicros, busyMicros);
-        double share =
-                Math.max(Math.min(1 - computeStalledShare(), threadShare), computeShare(coreMicros, elapsedMicros));
-        return share * 1e6 / Math.max(1, referenceNanos);
+        return Math.max(Math.min(1 - computeStalledShare(), threadShare), computeShare(coreMicros, elapsedMicros));
     }
 
     private static double computeShare(long partMicros, long totalMicros) {

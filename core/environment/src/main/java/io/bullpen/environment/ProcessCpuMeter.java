@@ -55,6 +55,9 @@ public final class ProcessCpuMeter implements CpuMeter {
     private long referenceNanos;
     private boolean referenceReported = true;
 
+/** True if a thread used more CPU time in the last sample than a benchmark does. */
+ private boolean hasWork;
+
     private record Totals(long elapsedNanos, long processNanos, long collectionNanos) {
         static Totals readCurrent() {
             return new Totals(System.nanoTime(), SYSTEM.getProcessCpuTime(), readCollectionNanos());
@@ -103,8 +106,8 @@ public final class ProcessCpuMeter implements CpuMeter {
                         / 1000
                         / Runtime.getRuntime().availableProcessors(),
                 referenceNanos);
-        stalledNanos = 0;
-        referenceReported = true;
+        stalledNanos = 0; referenceReported = true;
+ hasWork = busiest.cpuNanos() > 3 * BENCHMARK_NANOS / 2;
         return sample;
     }
 
@@ -119,7 +122,8 @@ public final class ProcessCpuMeter implements CpuMeter {
     }
 
     @Override
-    public void requestBenchmark() {
+    public synchronized void requestBenchmark() {
+ if (hasWork) { return; }
         benchmarkThread.execute(() -> {
             long startNanos = System.nanoTime();
             postponeTick(startNanos + BENCHMARK_NANOS);

@@ -68,7 +68,7 @@ public final class Membership {
 
     /** Probes each worker that sends heartbeats, and its failed links. A worker fails if it answers no probe. */
     public void probeWorkers(BiConsumer<String, NodeMessage> sender) {
-        boolean benchmarksAll = speeds.needsBenchmarks();
+        boolean benchmarks = speeds.needsBenchmarks();
         for (Member member : members.values()) {
             member.unlinkedPeers.removeIf(peer -> peer.getDetector().hasFailed());
             if (!member.getDetector().isSilent()) {
@@ -78,7 +78,7 @@ public final class Membership {
                         new NodeMessage.Probe(
                                 clock.getElapsedMillis(),
                                 clock.getEpochMillis(),
-                                benchmarksAll || member.getSpeed().isSlow()));
+                                benchmarks));
                 member.unlinkedPeers.forEach(peer -> sender.accept(
                         member.getAddress(),
                         new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));

@@ -1,6 +1,6 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.cluster.control.ClusterStatus;
+
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.ArrayList;
@@ -60,11 +60,10 @@ final class SpeedComparison {
         }
     }
 
-    /** Returns true if the idle workers must show their speed too, because one of them may replace a degraded one. */
+    /** Returns true if all workers must measure their speed. An idle one seems fast, even if it would be no faster with tasks. */
     boolean needsBenchmarks() {
         return members.stream()
-                .anyMatch(member -> member.getState() == ClusterStatus.State.ACTIVE
-                        && member.getSpeed().isDegraded());
+                .anyMatch(member -> member.isAvailable() && member.getSpeed().isUnderObservation());
     }
 
     /**

@@ -50,7 +50,7 @@ final class WorkerSpeed {
     private final Scheduler clock;
     private final List<CpuSample> pendingSamples = new ArrayList<>();
     private final RoundTrips roundTrips = new RoundTrips();
-    private CpuSample latest = CpuSample.EMPTY;
+    private double latestSpeed;
     private long latestMillis;
     private double averageSpeed;
     private double relativeSpeed = 1;
@@ -73,10 +73,9 @@ final class WorkerSpeed {
 
     void addSample(CpuSample sample) {
         if (sample.referenceNanos() > 0) {
-            averageSpeed = latest.equals(CpuSample.EMPTY)
-                    ? sample.computeSpeed()
-                    : updateAverage(averageSpeed, sample.computeSpeed(), sample);
-            latest = sample;
+            // Where all machines are contended, their samples scatter widely, so a worker must fall further behind to stand out.
+ latestSpeed = sample.computeSpeed() * sample.computeCpuShare();
+ averageSpeed = averageSpeed == 0 ? latestSpeed : updateAverage(averageSpeed, latestSpeed, sample);
             latestMillis = clock.getElapsedMillis();
             pendingSamples.add(sample);
         }
@@ -99,7 +98,7 @@ final class WorkerSpeed {
     double getReferenceSpeed(long maxAgeMillis) {
         return clock.getElapsedMillis() - latestMillis > maxAgeMillis
                 ? 0
-                : Math.min(averageSpeed, latest.computeSpeed());
+                : Math.min(averageSpeed, latestSpeed);
     }
 
     /** Judges the samples since the previous call. */
@@ -119,7 +118,10 @@ final class WorkerSpeed {
         return slow;
     }
 
-    double getLowestSpeed() {
+    /** Returns true if the worker is slow, or has delayed its tasks recently. */
+ boolean isUnderObservation() { return slow || degradedMillis > 0; }
+
+ double getLowestSpeed() {
         return lowestSpeed;
     }
 
@@ -155,8 +157,7 @@ final class WorkerSpeed {
             lowestSpeed = Math.min(lowestSpeed, hasSlowLink() ? 0 : relativeSpeed);
         } else if (slow && nowMillis - lastSlowMillis >= PROBATION.computeMillis(relapseCount)) {
             slow = false;
-            // One more episode is a relapse.
-            degradedMillis = SLOW_DEGRADED_MILLIS - MAX_DEGRADED_MILLIS_PER_SAMPLE;
+            degradedMillis = 0;
         }
     }
 

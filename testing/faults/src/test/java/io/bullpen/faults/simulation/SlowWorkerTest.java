@@ -164,8 +164,33 @@ class SlowWorkerTest extends ClusterFixture {
         assertPlacementIsStable();
     }
 
+    /** The idle workers would be as slow with tasks, and no longer seem fast once they measure that. */
     @Test
-    void blamesNoWorkerForASlowBroker() {
+    void blamesNoBusyWorkerOnAnOverloadedMachine() {
+        startCopies("a", "b");
+        execute("ALTER TABLE events SET ('replicas' = '1')");
+        List.of("c", "d", "e").forEach(worker -> cluster.startWorker(worker, 2));
+        cluster.listNodes().forEach(node -> getCpu(node).shareCores(0.1, FOREVER_MILLIS));
+
+        assertPlacementIsStable();
+    }
+
+    @Test
+    void readmitsAWorkerThatIsNoSlowerThanItsIdlePeersWouldBe() {
+        startCopies("a", "b", "c", "d", "e");
+        slowWorker("b", Cause.SHARED_CORES, FOREVER_MILLIS);
+        runFeed(10_000);
+        assertThat(listSlowWorkers()).containsExactly("b");
+
+        for (String node : cluster.listNodes()) {
+            getCpu(node).setActionMicros(ACTION_MICROS / 50);
+            getCpu(node).shareCores(0.5, FOREVER_MILLIS);
+        }
+        runFeed(20_000);
+        assertThat(listSlowWorkers()).isEmpty();
+    }
+
+@Test void blamesNoWorkerForASlowBroker() {
         startCopies("a", "b", "c", "d");
         log.delayBroker(200, FOREVER_MILLIS);
 
