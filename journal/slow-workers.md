@@ -32,6 +32,13 @@ quarter. 0.3 s of it allows a takeover, which is cheap. Moving without a standby
 
 The reference is the upper median. A worker whose heartbeat is overdue counts as 0, or the first to report a pause of the whole host would be blamed for it.
 
+**Wrong at first:** I expected an evenly overloaded machine to be harmless. In CI, three of four workers became slow within a minute, and one stayed so for good. An idle worker has nothing to be preempted in, so it
+seemed fast, and only the slow one ran benchmarks. Now all idle workers run them while any is slow or was recently degraded. The reference is also multiplied by the median's own CPU share, because the samples of contended
+machines scatter. The same fault test, with all ten JVMs and a build on three cores, then named no worker.
+
+**Also wrong:** a takeover required the standby to report that it was current, which it learns from the active sequencer. A slow sequencer could so prevent its own replacement. It is now enough that the standby has computed
+what the active copy reports as committed.
+
 ## Results
 
 One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The output of these runs was not compared with the reference; that of the fault test below was.
@@ -50,13 +57,13 @@ Without a standby the 2 s are missed: 2.5 s pass until the worker is slow, and t
 Eight other processes on the one core of an active worker (60 queries, 60,000 events/s) caused a takeover after 2 s, with a delay of at most 1.1 s. The worker became slow once it had the next standby, and was readmitted 12 s after they ended.
 One other process left it 75% of its speed, and changed nothing.
 
-`scripts/fault-test --workers 5 --replicas 2 --rate 5000 --kinds ...` on 8 cores kept every promise, once for each kind:
+`scripts/fault-test --workers 5 --replicas 2 --rate 5000 --kinds ...` on 8 cores kept every promise that it checks, once for each kind. **Some results took over 2 s** in two of them: on those shared cores the takeover came after 1.4 and 2 s. These runs precede the two corrections above.
 
-| kind | longest stall, s | results within 2 s again after, s | generations |
+| kind | longest stall, s | last result above 2 s, s after the fault | generations |
 | --- | --- | --- | --- |
 | `throttle-worker` | 0.8 | 2.5 | 1 |
-| `throttle-standby-then-kill-worker` | 0.6 | always | 2 |
-| `throttle-broker` | 0.6 | always | 0 |
+| `throttle-standby-then-kill-worker` | 0.6 | none | 2 |
+| `throttle-broker` | 0.6 | none | 0 |
 | `slow-worker-link`, which begins after 10 s of measuring | 1.4 | 12.7 | 1 |
 
 ## The demand

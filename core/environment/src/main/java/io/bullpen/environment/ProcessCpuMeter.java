@@ -55,8 +55,8 @@ public final class ProcessCpuMeter implements CpuMeter {
     private long referenceNanos;
     private boolean referenceReported = true;
 
-/** True if a thread used more CPU time in the last sample than a benchmark does. */
- private boolean hasWork;
+    /** True if a thread used more CPU time in the last sample than a benchmark does. */
+    private boolean hasWork;
 
     private record Totals(long elapsedNanos, long processNanos, long collectionNanos) {
         static Totals readCurrent() {
@@ -106,8 +106,9 @@ public final class ProcessCpuMeter implements CpuMeter {
                         / 1000
                         / Runtime.getRuntime().availableProcessors(),
                 referenceNanos);
-        stalledNanos = 0; referenceReported = true;
- hasWork = busiest.cpuNanos() > 3 * BENCHMARK_NANOS / 2;
+        stalledNanos = 0;
+        referenceReported = true;
+        hasWork = busiest.cpuNanos() > 3 * BENCHMARK_NANOS / 2;
         return sample;
     }
 
@@ -123,7 +124,9 @@ public final class ProcessCpuMeter implements CpuMeter {
 
     @Override
     public synchronized void requestBenchmark() {
- if (hasWork) { return; }
+        if (hasWork) {
+            return;
+        }
         benchmarkThread.execute(() -> {
             long startNanos = System.nanoTime();
             postponeTick(startNanos + BENCHMARK_NANOS);

@@ -27,6 +27,7 @@ public final class CatalogWriter {
     private CompletableFuture<?> lastRenewal = lastCommit;
     private @Nullable CompletableFuture<Catalog> lastAppend;
     private CompletableFuture<Void> lastChunk = CompletableFuture.allOf();
+    private long lastCommitMillis = Long.MIN_VALUE;
 
     public CatalogWriter(Scope term, CatalogLog catalogLog, LogWriter writer, Namespace namespace) {
         this.term = term;
@@ -73,6 +74,11 @@ public final class CatalogWriter {
         return !lastRenewal.isDone();
     }
 
+    /** Returns true if a commit has succeeded within the last {@code maxAgeMillis}. */
+    public boolean hasCommittedWithin(long maxAgeMillis) {
+        return lastCommitMillis > term.getElapsedMillis() - maxAgeMillis;
+    }
+
     /** Waits for a quota outside the queue, because a standby would take over while the lease renewals wait too. */
     public CompletableFuture<Void> commitChunk(RecordChunk chunk) {
         long throttleMillis = writer.getThrottleMillis();
@@ -93,7 +99,10 @@ public final class CatalogWriter {
 
     private <T> CompletableFuture<Void> enqueueCommit(Supplier<CompletableFuture<T>> commit) {
         CompletableFuture<Void> committed = new CompletableFuture<>();
-        term.whenDone(lastCommit.thenCompose(_ -> commit.get()), _ -> committed.complete(null));
+        term.whenDone(lastCommit.thenCompose(_ -> commit.get()), _ -> {
+            lastCommitMillis = term.getElapsedMillis();
+            committed.complete(null);
+        });
         lastCommit = committed;
         return committed;
     }

@@ -161,8 +161,7 @@ final class Leader {
             membership.onLinkProbe(probe);
         } else if (message instanceof NodeMessage.LeaseInquiry inquiry) {
             clocks.onInquiry(inquiry);
-            if (environment.log().isRequestQuotaExceeded()
-                    && term.getElapsedMillis() - lastRenewalMillis < 2 * THROTTLED_RENEWAL_MILLIS) {
+            if (canExtendLease()) {
                 String token =
                         Objects.requireNonNull(writer.getCatalog().leader()).formatToken();
                 environment.sendMessage(inquiry.replyAddress(), new NodeMessage.LeaseExtension(token));
@@ -224,6 +223,15 @@ final class Leader {
             lastRenewalMillis = term.getElapsedMillis();
             writer.renewLease();
         }
+    }
+
+    /** Returns true if this leader can write, although its renewal saves a quota or has waited for another slow commit. */
+    private boolean canExtendLease() {
+        return (environment.log().isRequestQuotaExceeded()
+                        && term.getElapsedMillis() - lastRenewalMillis < 2 * THROTTLED_RENEWAL_MILLIS)
+                || (writer.isRenewing()
+                        && term.getElapsedMillis() - lastRenewalMillis > LeaseMonitor.POLL_MILLIS
+                        && writer.hasCommittedWithin(2 * LeaseMonitor.POLL_MILLIS));
     }
 
     private void startNextTransaction() {

@@ -75,10 +75,7 @@ public final class Membership {
                 member.getDetector().onProbe();
                 sender.accept(
                         member.getAddress(),
-                        new NodeMessage.Probe(
-                                clock.getElapsedMillis(),
-                                clock.getEpochMillis(),
-                                benchmarks));
+                        new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), benchmarks));
                 member.unlinkedPeers.forEach(peer -> sender.accept(
                         member.getAddress(),
                         new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.ArrayList;

@@ -73,9 +73,10 @@ final class WorkerSpeed {
 
     void addSample(CpuSample sample) {
         if (sample.referenceNanos() > 0) {
-            // Where all machines are contended, their samples scatter widely, so a worker must fall further behind to stand out.
- latestSpeed = sample.computeSpeed() * sample.computeCpuShare();
- averageSpeed = averageSpeed == 0 ? latestSpeed : updateAverage(averageSpeed, latestSpeed, sample);
+            // Where all machines are contended, their samples scatter widely, so a worker must fall further behind to
+            // stand out.
+            latestSpeed = sample.computeSpeed() * sample.computeCpuShare();
+            averageSpeed = averageSpeed == 0 ? latestSpeed : updateAverage(averageSpeed, latestSpeed, sample);
             latestMillis = clock.getElapsedMillis();
             pendingSamples.add(sample);
         }
@@ -96,9 +97,7 @@ final class WorkerSpeed {
      * or the first worker to report a pause of all machines would seem to be the only one.
      */
     double getReferenceSpeed(long maxAgeMillis) {
-        return clock.getElapsedMillis() - latestMillis > maxAgeMillis
-                ? 0
-                : Math.min(averageSpeed, latestSpeed);
+        return clock.getElapsedMillis() - latestMillis > maxAgeMillis ? 0 : Math.min(averageSpeed, latestSpeed);
     }
 
     /** Judges the samples since the previous call. */
@@ -119,9 +118,11 @@ final class WorkerSpeed {
     }
 
     /** Returns true if the worker is slow, or has delayed its tasks recently. */
- boolean isUnderObservation() { return slow || degradedMillis > 0; }
+    boolean isUnderObservation() {
+        return slow || degradedMillis > 0;
+    }
 
- double getLowestSpeed() {
+    double getLowestSpeed() {
         return lowestSpeed;
     }
 

@@ -118,7 +118,7 @@ public sealed interface NodeMessage {
     /** Asks the leader for a {@link LeaseExtension}, reports the standby's clock, and opens a link like a {@link Ping}. */
     record LeaseInquiry(String replyAddress, long epochMillis) implements NodeMessage {}
 
-    /** Tells a standby coordinator that the leader can write, and omits renewals only to save a request quota. */
+    /** Tells a standby coordinator that the leader can write, and that only a request quota or another commit delays its renewal. */
     record LeaseExtension(String leaderToken) implements NodeMessage {}
 
     /**

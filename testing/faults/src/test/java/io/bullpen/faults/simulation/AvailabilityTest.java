@@ -177,15 +177,19 @@ class AvailabilityTest {
                 .isTrue();
     }
 
-    @Test
-    void answersStatementsWhileCommitsTakeLongerThanLeaseRenewals() {
+    /** A renewal can wait behind the statement's commit, and the two together outlast the lease. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500, 1000, 1500, 2000, 2500})
+    void answersStatementsWhileCommitsTakeLongerThanLeaseRenewals(int delayMillis) {
         cluster.getProcess(COORDINATORS.getFirst()).delayCommits("", 2000);
-        simulator.runFor(60_000);
+        simulator.runFor(60_000 + delayMillis);
 
         CompletableFuture<?> statement = cluster.executeStatement("CREATE TABLE other (id INT PRIMARY KEY)");
         simulator.runFor(15_000);
 
         assertThat(statement).isCompleted();
+        assertThat(cluster.findLeader().orElseThrow().getCatalog().leader().nodeId())
+                .isEqualTo(COORDINATORS.getFirst());
     }
 
     @Test

@@ -190,7 +190,8 @@ class SlowWorkerTest extends ClusterFixture {
         assertThat(listSlowWorkers()).isEmpty();
     }
 
-@Test void blamesNoWorkerForASlowBroker() {
+    @Test
+    void blamesNoWorkerForASlowBroker() {
         startCopies("a", "b", "c", "d");
         log.delayBroker(200, FOREVER_MILLIS);
 
