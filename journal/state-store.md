@@ -72,6 +72,29 @@ A first version ordered blocks by time alone. With millions of rows at one times
 
 Neither got all of its cores in that run.
 
+With 60 s at 500,000 events/s, the delay stayed within 1.3 s of the lateness on 0.55 cores; at 2c594c4d output had stalled for 3.5 s every 15 s. After a kill it
+peaked at 24 s and was normal 37 s later. Waiting rows are in no checkpoint, so the 60 s are still read again.
+
+## Long frames on processes
+
+One run each of one-hour VWAPs over 40,000 symbols. The delay includes 0.2 s of lateness and the heartbeat.
+
+| run | state | paging began | highest delay | after a kill |
+| --- | --- | --- | --- | --- |
+| 6 queries, 300,000 events/s, 10 GB, Kafka; a worker is added | 3.2 GB | never; at 2c594c4d after 75 s, falling to 52,000 events/s | 1.4 s, also while the new tasks uploaded 2.2 GB in 4.5 s | 10.9 s |
+| 4 queries, 300,000 events/s, 2 GB, Kafka | 1.7 GB | at 0.86 GB | 1.4 s, with 0.75 GB on disk | 16.4 s |
+| the same on SeaweedFS | 1.7 GB | at 0.80 GB | 1.2 s | 15.6 s |
+| 10 queries, 600,000 events/s, 15 GB, a directory in memory | 10.5 GB | at 8.2 GB | 1.5 s | 21.4 s |
+
+The highest delay omits the first 10 s. A sample of the second and third run equals the reference. In the last three, the only worker is killed, so about 6 s are the restart of its process, and most
+of the rest is the replay on cold code. At this size, fetching on demand gains nothing measurable over reading from a local broker.
+
+The last run had one full collection, of 683 ms, during the restore, and young ones of up to 259 ms. That is the price of frames on the heap.
+Each task still stopped for 200 to 450 ms per checkpoint, to serialize the rings of the keys.
+
+**Millions of keys are not solved.** `large-state` has no long frames, so nothing of it is in pages: it still evicts keys from 25% of the heap, falls to 120,000 events/s,
+and stops for 1.6 s for one operator's snapshot.
+
 ## Mutable records: measured, not built
 
 Rings, window groups and key tables change in place. `LayoutComparison` in `tools/benchmark/limits` models one task of eight with 625,000 records

@@ -7,6 +7,8 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
@@ -125,20 +127,20 @@ public final class CheckpointReader {
     }
 
     CompletableFuture<ByteSlice> readBytes(StateFile file) {
-        ByteWriter contents = new ByteWriter(Math.toIntExact(file.byteCount()));
-        return readFile(file, part -> contents.writeBytes(part.array(), part.offset(), part.length()))
-                .thenApply(_ -> contents.toSlice());
+        PageList parts = new PageList();
+        return readFile(file, part -> parts.addPage(Page.of(part)))
+                .thenApply(_ -> parts.readBytes(0, Integer.MAX_VALUE));
     }
 
     /** Is {@link #readBytes} for a file in the blob store, on the calling thread and without retries. */
     ByteSlice readBytesBlocking(StateFile file) {
-        ByteWriter contents = new ByteWriter(Math.toIntExact(file.byteCount()));
+        PageList parts = new PageList();
         for (String key : file.listBlobKeys()) {
-            ByteSlice part = getBlobCalls(file).runBlocking("read state file " + key, store -> readBlob(store, key));
-            contents.writeBytes(part.array(), part.offset(), part.length());
+            parts.addPage(
+                    Page.of(getBlobCalls(file).runBlocking("read state file " + key, store -> readBlob(store, key))));
         }
-        checkLength(file, contents.getLength());
-        return contents.toSlice();
+        checkLength(file, parts.getLength());
+        return parts.readBytes(0, Integer.MAX_VALUE);
     }
 
     CompletableFuture<Void> readFile(StateFile file, Consumer<ByteSlice> partConsumer) {
