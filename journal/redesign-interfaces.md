@@ -16,7 +16,7 @@ converted with the tests passing. It is a plan: [the architecture page](../docs/
 | task | one worker's part of one dataflow | messages, progress, commits |
 | work item | a group of operators on one shard's rows of one stage and step | scheduling on the worker's thread pool |
 | tile | about 2,048 rows, adjacent by key and in event order within a key | execution |
-| page | a fixed-size block outside the heap, with the same bytes in storage | memory accounting, eviction and upload |
+| page | a fixed-size block, [on the heap for now](state-store.md#where-pages-live), with the same bytes in storage | memory accounting, eviction and upload |
 
 ## Boundaries
 
@@ -43,10 +43,10 @@ That one change gives one message per pair of workers, one report and one writer
 
 - One store serves one shard, and one thread at a time. It allocates pages from the worker's pool, whose page count is the memory account.
 - State holds page numbers and offsets, never references or addresses, so a page is valid in any process.
-- An operator resolves a page once per run, not per value. It names the pages that it needs before it runs, so that evicted ones load in batches.
+- An operator copies whole chunks from and to a log, and sees no page. It names the ranges that it will need, so that evicted pages load in batches.
 - Large state is append-only. A checkpoint freezes the changed pages, and uploads them as immutable files on another thread.
 - A manifest lists one shard's files at one step boundary. A file is deleted when no manifest that is in use names it.
-- Files go through a `BlobStore` of `core/environment`: Kafka by default, a directory, or S3.
+- Files go to Kafka by default, or to a `BlobStore` of `core/environment`: a directory or S3.
 
 **Stored data.** Format 4 is the first one after 2c594c4d. It may change freely until it is released. Formats 1 to 3 stay readable.
 

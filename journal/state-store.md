@@ -74,6 +74,7 @@ Neither got all of its cores in that run.
 
 With 60 s at 500,000 events/s, the delay stayed within 1.3 s of the lateness on 0.55 cores; at 2c594c4d output had stalled for 3.5 s every 15 s. After a kill it
 peaked at 24 s and was normal 37 s later. Waiting rows are in no checkpoint, so the 60 s are still read again.
+With a heap of 400 MB at 250,000 events/s, 300 MB of them were on disk, the delay was the same, and a sample after a kill equalled the reference.
 
 ## Long frames on processes
 
@@ -97,7 +98,7 @@ and stops for 1.6 s for one operator's snapshot.
 
 ## Mutable records: measured, not built
 
-Rings, window groups and key tables change in place. `LayoutComparison` in `tools/benchmark/limits` models one task of eight with 625,000 records
+Rings, window groups and key tables change in place. `LayoutComparison` (added in 528d812e, removed by "Remove the prototype of record layouts") models one task of eight with 625,000 records
 of 256 bytes, 62,500 events per step in the order of key IDs, and a checkpoint every 20 steps. Per event:
 
 | layout | memory | Zipf 1.0: ns | uploaded bytes | disk reads | uniform: ns | uploaded bytes | disk reads |

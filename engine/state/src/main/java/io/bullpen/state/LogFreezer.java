@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * directory: | file count | file numbers | log count | logs |        (all are varints)
- * log:       | page size | start address | end address | page count | pages |
+ * log:       | page size | end address | page count | pages |
  * page:      | gap in the page indexes | discarded bytes | index of its file | offset in that file |
  * </pre>
  */
@@ -69,7 +69,7 @@ public final class LogFreezer {
 
     private void writeLog(ByteWriter target, StateLog log, Object2IntLinkedOpenHashMap<PageFile> indexesByFile) {
         target.writeVarint(log.getPageBytes());
-        target.writeVarint(log.getStartAddress());
+
         target.writeVarint(log.getEndAddress());
         target.writeVarint(log.getPages().size());
         long nextIndex = 0;

@@ -43,7 +43,7 @@ public final class LogRestorer {
     }
 
     private StateLog openLog(ByteReader source, List<PageFile> files) {
-        StateLog log = store.createLog(source.readVarintAsInt(), source.readVarint(), source.readVarint());
+        StateLog log = store.createLog(source.readVarintAsInt(), source.readVarint());
         long nextIndex = 0;
         for (int count = source.readVarintAsInt(); count > 0; count--) {
             long index = nextIndex + source.readVarint();

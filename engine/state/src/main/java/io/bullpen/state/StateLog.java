@@ -27,7 +27,6 @@ public final class StateLog implements AutoCloseable {
     /** The page that is not full. */
     private @Nullable LogPage tail;
 
-    private long startAddress;
     private long endAddress;
     private long liveBytes;
     private int ownerCount = 1;
@@ -35,17 +34,11 @@ public final class StateLog implements AutoCloseable {
     /** Includes the pages that only frozen files keep. */
     private int allocatedPageCount;
 
-    StateLog(StateStore store, int pageBytes, long startAddress, long endAddress) {
-        this.startAddress = startAddress;
+    StateLog(StateStore store, int pageBytes, long endAddress) {
         this.endAddress = endAddress;
         this.store = store;
         this.pageBytes = pageBytes;
         pageShift = Integer.numberOfTrailingZeros(pageBytes);
-    }
-
-    /** Returns the highest address that has been passed to {@link #truncateBefore}, or 0. */
-    public long getStartAddress() {
-        return startAddress;
     }
 
     public long getEndAddress() {
@@ -102,7 +95,7 @@ public final class StateLog implements AutoCloseable {
         }
     }
 
-    /** Discards {@code length} live bytes from {@code address}. A log that uses this method is never truncated. */
+    /** Discards {@code length} live bytes from {@code address}.  */
     public void discardBytes(long address, long length) {
         checkRange(address, length);
         liveBytes -= length;
@@ -114,14 +107,6 @@ public final class StateLog implements AutoCloseable {
                 store.releasePage(pages.remove(next >> pageShift));
             }
             next += count;
-        }
-    }
-
-    /** Discards all bytes below {@code address}. */
-    public void truncateBefore(long address) {
-        if (address > startAddress) {
-            discardBytes(startAddress, address - startAddress);
-            startAddress = address;
         }
     }
 
@@ -208,9 +193,9 @@ public final class StateLog implements AutoCloseable {
     }
 
     private void checkRange(long address, long length) {
-        if (address < startAddress || length < 0 || length > endAddress - address) {
-            throw new IndexOutOfBoundsException("%d bytes at address %d are outside the log from %d to %d"
-                    .formatted(length, address, startAddress, endAddress));
+        if (address < 0 || length < 0 || length > endAddress - address) {
+            throw new IndexOutOfBoundsException("%d bytes at address %d are outside the log, which ends at %d"
+                    .formatted(length, address, endAddress));
         }
     }
 }

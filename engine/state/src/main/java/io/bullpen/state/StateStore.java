@@ -84,7 +84,7 @@ public final class StateStore implements AutoCloseable {
 
     public StateLog createLog() {
         int pageBytes = Math.clamp(reservation.getThreadShareBytes() / PAGE_DIVISOR, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-        return createLog(Integer.highestOneBit(pageBytes), 0, 0);
+        return createLog(Integer.highestOneBit(pageBytes), 0);
     }
 
     /** Evicts pages until the account has its headroom. It waits for the disk only while the account is overdrawn. */
@@ -129,8 +129,8 @@ public final class StateStore implements AutoCloseable {
         file.close();
     }
 
-    StateLog createLog(int pageBytes, long startAddress, long endAddress) {
-        StateLog log = new StateLog(this, pageBytes, startAddress, endAddress);
+    StateLog createLog(int pageBytes, long endAddress) {
+        StateLog log = new StateLog(this, pageBytes, endAddress);
         logs.add(log);
         return log;
     }

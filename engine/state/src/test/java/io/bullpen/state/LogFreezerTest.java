@@ -66,7 +66,7 @@ class LogFreezerTest {
             assertThat(writeCheckpoint(store, log)).isZero();
 
             log.appendBytes(new byte[3 * PAGE_BYTES], 0, 3 * PAGE_BYTES);
-            log.truncateBefore(3 * FILE_BYTES);
+            log.discardBytes(0, 3 * FILE_BYTES);
             assertThat(writeCheckpoint(store, log)).isEqualTo(3 * PAGE_BYTES + 10);
             assertThat(storedFiles).hasSize(4);
         }
@@ -83,7 +83,7 @@ class LogFreezerTest {
             uploadFiles(freezer);
 
             StateLog restored = restoreLog(reader, logDirectory);
-            restored.truncateBefore(FILE_BYTES + 1);
+            restored.discardBytes(0, FILE_BYTES + 1);
             restored.readBytes(3 * FILE_BYTES, new byte[2 * PAGE_BYTES], 0, 2 * PAGE_BYTES);
             assertThat(writeCheckpoint(reader, restored)).isZero();
             assertThat(fetchCount).isEqualTo(1);

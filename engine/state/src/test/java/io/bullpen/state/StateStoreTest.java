@@ -70,7 +70,7 @@ class StateStoreTest {
         try (StateStore store = createStore(transfers::add)) {
             StateLog log = store.createLog();
             appendZeros(log, 4 * ACCOUNT_BYTES);
-            log.truncateBefore(2 * ACCOUNT_BYTES);
+            log.discardBytes(0, 2 * ACCOUNT_BYTES);
             transfers.forEach(Runnable::run);
             store.evictPages();
             transfers.clear();
@@ -116,9 +116,9 @@ class StateStoreTest {
         try (StateStore store = StateStore.createUnlimited()) {
             StateLog log = store.createLog();
             appendZeros(log, 100);
-            log.truncateBefore(10);
-            assertThatThrownBy(() -> log.readBytes(9, new byte[1], 0, 1)).hasMessageContaining("from 10 to 100");
-            assertThatThrownBy(() -> log.readBytes(99, new byte[2], 0, 2)).hasMessageContaining("from 10 to 100");
+
+            assertThatThrownBy(() -> log.discardBytes(-1, 1)).hasMessageContaining("ends at 100");
+            assertThatThrownBy(() -> log.readBytes(99, new byte[2], 0, 2)).hasMessageContaining("ends at 100");
         }
     }
 

@@ -62,7 +62,9 @@ class PageUploaderTest {
 
     private static void slideLog(StateLog log, int checkpointCount) {
         log.appendBytes(new byte[APPENDED_BYTES], 0, APPENDED_BYTES);
-        log.truncateBefore(log.getEndAddress() - (long) checkpointCount * APPENDED_BYTES);
+        if (log.getLiveBytes() > (long) checkpointCount * APPENDED_BYTES) {
+            log.discardBytes(log.getEndAddress() - log.getLiveBytes(), APPENDED_BYTES);
+        }
     }
 
     private void writeCheckpoints(boolean usesBlobs, Runnable change) {
