@@ -35,6 +35,7 @@ upgrade offset is needed.
 - **The tolerance is 50 ms, not a part of the lateness.** With a minute of lateness, a record 25 s ahead would otherwise take 25 s from producers that use all of it.
 - **A worker that is 300 ms slow would have requested leads forever,** and the leader, with the later of two clocks, would have granted none. The leader's probe now carries its time.
 - **A reader compares with the time at which it first saw the offset,** not with its clock. It therefore finds future records in a backlog, and during an outage of the coordinators.
+- **A growing lead is raised by twice its growth.** A burst of 351 records that were 0 to 35 s ahead had cost 176 transactions, each with a hold. It now costs 9.
 - **A reader lowers a lead only at the end of its partition.** In an old backlog every record looks punctual.
 - **The leader's search decodes the records that it finds.** A fast host often sets the Kafka timestamp of a record whose event time is right.
 

@@ -45,7 +45,7 @@ The watermark rose by the time since the last advance. The age of the last recor
 | Each arrival | A late record moves the origin and leaves the stream further behind |
 | **The last arrival that raised the watermark; its Kafka timestamp if no leader saw it** | Chosen |
 
-The remaining risk is a replay with old `CreateTime` timestamps that is paused while a leader first sees it. Storing the origin in the catalog would narrow that to the creation of the table. It was not built.
+That made the rest of a replay with old `CreateTime` timestamps late if it paused while a leader first saw it. [N233](bugs/N233-idle-timeout-overtakes-backfill.md) stores the origin, and limits the jump.
 
 Advances of a silent stream were up to a minute apart, which delayed its last windows by as much. That backoff now begins only when no result can be pending.
 

@@ -22,3 +22,5 @@ For the others, "no earlier end is safe" is still true, but the price was the wh
 that exceeds the cut and all remaining rows before it. The three tests of late bursts and of [N69](N69-gap-takes-deletion-for-expiry.md) pass unchanged, because such rows are below the cut or share one time.
 
 This is an assumption, and the manual says so. It fails if the remaining rows begin with an increasing run that lies above the cut, and over a minute below lost rows. A window of those lost rows is then partial.
+
+The batch of a lagging producer is such a run: see [N232](N232-gap-end-after-long-late-run.md).

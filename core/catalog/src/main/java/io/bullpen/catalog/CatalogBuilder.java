@@ -82,8 +82,9 @@ final class CatalogBuilder {
             }
             case HistoryEntry entry -> history = entry.appendTo(history);
             case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
-            case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points) ->
-                streams.computeIfPresent(table, (_, entry) -> entry.withAdvances(points, dataflows.values()));
+            case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points, Long idleDelayNanos) ->
+                streams.computeIfPresent(
+                        table, (_, entry) -> entry.withAdvances(points, idleDelayNanos, dataflows.values()));
             case CatalogChange.AddArrivalBounds(String table, List<ArrivalBound> bounds) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withArrivalBounds(bounds));
             case CatalogChange.SetClockLeads(String table, List<ClockLead> leads, Map<Integer, Long> decidedOffsets) ->

@@ -7,6 +7,7 @@ import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One part of a catalog transaction. An entry, as a change, adds itself or replaces the entry with its identity. */
 public sealed interface CatalogChange
@@ -40,10 +41,19 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveDataflow,
                 CatalogChange.SetFailedWorkers,
                 CatalogChange.TakeSnapshot {
-    /** Appends to {@link StreamEntry#advances}. */
+    /** Appends to {@link StreamEntry#advances}, and sets {@link StreamEntry#idleDelayNanos}. */
     @Stored("AdvanceWatermarks")
     record AdvanceWatermarks(
-            @Stored("table") String table, @Stored("points") List<SourcePoint> points) implements CatalogChange {}
+            @Stored("table") String table,
+            @Stored("points") List<SourcePoint> points,
+
+            @Stored(value = "idleDelayNanos", defaultJson = "null") @Nullable
+            Long idleDelayNanos)
+            implements CatalogChange {
+        public AdvanceWatermarks(String table, List<SourcePoint> points) {
+            this(table, points, null);
+        }
+    }
 
     /** Adds to {@link StreamEntry#arrivalBounds}, and replaces the bounds that start within the added ones. */
     @Stored("AddArrivalBounds")

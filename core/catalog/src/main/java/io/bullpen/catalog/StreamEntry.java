@@ -16,6 +16,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream table and the stored input that affects its watermarks.
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param lastReadPositions by partition, how far removed dataflows have read, which reveals a later truncation
  * @param completeNanos a time above the rows that had expired before a dataflow began at {@code 'earliest'} or in a gap. No mark is
  *     known to precede all rows of an earlier time.
+ * @param idleDelayNanos how far the watermark is behind the wall clock, if the last advance was that of a silent stream
  */
 @Stored("StreamEntry")
 public record StreamEntry(
@@ -55,7 +57,10 @@ public record StreamEntry(
         Map<Integer, ReadPosition> lastReadPositions,
 
         @Stored(value = "completeNanos", defaultJson = "-9223372036854775808")
-        long completeNanos)
+        long completeNanos,
+
+        @Stored(value = "idleDelayNanos", defaultJson = "null") @Nullable
+        Long idleDelayNanos)
         implements CatalogChange {
 
     public StreamEntry {
@@ -90,7 +95,8 @@ public record StreamEntry(
                 SchemaHistory.EMPTY,
                 List.of(),
                 Map.of(),
-                Long.MIN_VALUE);
+                Long.MIN_VALUE,
+                null);
     }
 
     /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
@@ -204,7 +210,8 @@ public record StreamEntry(
     }
 
     /** Keeps the highest advance at each offset, so a partition has one however long it is idle. */
-    StreamEntry withAdvances(List<SourcePoint> points, Collection<DataflowEntry> dataflows) {
+    StreamEntry withAdvances(
+            List<SourcePoint> points, @Nullable Long newIdleDelayNanos, Collection<DataflowEntry> dataflows) {
         List<RequiredWatermark> required = dataflows.stream()
                 .filter(dataflow -> dataflow.readsStream(table.name()))
                 .flatMap(dataflow -> RequiredWatermark.streamRequirements(this, dataflow, points))
@@ -213,6 +220,7 @@ public record StreamEntry(
                 StreamHistory.retainHighest(Stream.concat(advances.stream(), points.stream()), SourcePoint::offset);
         return copyWith(copy -> {
             copy.advances = all;
+            copy.idleDelayNanos = newIdleDelayNanos;
             copy.requiredWatermarks = required;
         });
     }
@@ -313,7 +321,8 @@ public record StreamEntry(
                 copy.schemaHistory,
                 copy.requiredWatermarks,
                 copy.lastReadPositions,
-                copy.completeNanos);
+                copy.completeNanos,
+                copy.idleDelayNanos);
     }
 
     /** The components that can change. */
@@ -330,5 +339,8 @@ public record StreamEntry(
         List<RequiredWatermark> requiredWatermarks = requiredWatermarks();
         Map<Integer, ReadPosition> lastReadPositions = lastReadPositions();
         long completeNanos = completeNanos();
+
+        @Nullable
+        Long idleDelayNanos = idleDelayNanos();
     }
 }

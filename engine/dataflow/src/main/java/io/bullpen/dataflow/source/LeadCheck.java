@@ -46,6 +46,9 @@ final class LeadCheck {
 
     private long lastIncreaseMillis = NEVER;
 
+    /** The first of the leads that were requested less than the hold time apart. */
+    private long initialLeadNanos;
+
     /** Since then, no record has needed more than {@link #requiredNanos} of the open lead. */
     private long surplusSinceMillis = NEVER;
 
@@ -143,8 +146,13 @@ final class LeadCheck {
     /** Returns the request for the record at {@code offset}, which {@link #isAhead}. */
     LeadRequest requestIncrease(long offset, long waitStartMillis) {
         var _ = selectRange(offset);
-        var observed = new ClockLead(partition, new OffsetRange(offset, offset + 1), computeLeadNanos(aheadNanos));
+        long leadNanos = computeLeadNanos(aheadNanos);
         long quietMillis = lastIncreaseMillis == NEVER ? Long.MAX_VALUE : waitStartMillis - lastIncreaseMillis;
+        initialLeadNanos =
+                quietMillis >= getPolicy().computeHoldMillis() ? leadNanos : Math.min(initialLeadNanos, leadNanos);
+        // Doubling the growth keeps a run of ever later records from costing one transaction each.
+        var observed = new ClockLead(
+                partition, new OffsetRange(offset, offset + 1), addSaturated(leadNanos, leadNanos - initialLeadNanos));
         return new LeadRequest(
                 clockNanos, getPolicy().chooseLead(observed, arrival.endOffset(), quietMillis), /* increase= */ true);
     }

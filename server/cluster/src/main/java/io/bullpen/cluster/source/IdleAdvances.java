@@ -6,12 +6,16 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.source.StreamProgress.Watermarks;
-import io.bullpen.data.SaturatingMath;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.TimeRequirements;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides how far the idle partitions of one stream advance. They follow the inputs that wait for them: the stream's other
@@ -49,19 +53,37 @@ record IdleAdvances(
 
     /** Returns false if no further advance of this silent stream can make a result final. */
     boolean hasPendingResults() {
-        return listDataflows().stream()
-                .flatMap(dataflow -> catalog.listQueries(dataflow.id()).stream())
-                .map(entry -> entry.query().plan().getTimeRequirements())
-                .anyMatch(requirements -> requirements.mergesInputs()
-                        || !progress.getClock().hasAdvancedBy(computeResultDelayNanos(requirements)));
+        return streamPlans().anyMatch(plan -> plan.getTimeRequirements().mergesInputs())
+                || !progress.getClock().hasAdvancedTo(this::computeFinalWatermark);
     }
 
-    /** Returns how far the watermark must rise above that of the last record for all results. The size of a calendar window varies. */
-    private long computeResultDelayNanos(TimeRequirements requirements) {
-        long delayNanos = addSaturated(getTable().latenessNanos(), requirements.idleNanos());
-        return requirements.windows().stream()
-                .mapToLong(window -> addSaturated(window.sizeNanos(), window.sizeNanos()))
-                .reduce(delayNanos, SaturatingMath::addSaturated);
+    /** Returns the watermark at which all results are final, if the last record has left {@code watermarkNanos}. */
+    private long computeFinalWatermark(long watermarkNanos) {
+        long rowNanos = addSaturated(watermarkNanos, getTable().latenessNanos());
+        return streamPlans()
+                .mapToLong(plan -> addSaturated(computeLastResultNanos(plan, rowNanos), 1))
+                .reduce(watermarkNanos, Math::max);
+    }
+
+    /** Bounds the times of the results of a row at {@code rowNanos}. A join or an idle time can precede or follow a window. */
+    private static long computeLastResultNanos(LogicalPlan plan, long rowNanos) {
+        TimeRequirements requirements = plan.getTimeRequirements();
+        long delayNanos =
+                plan.listNodes().stream().mapToLong(LogicalNode::getDelayNanos).reduce(0, Math::max);
+        delayNanos = addSaturated(delayNanos, requirements.idleNanos());
+        long timeNanos = addSaturated(rowNanos, delayNanos);
+        for (Window window : requirements.windows()) {
+            var grid = new WindowGrid(window);
+            long endIndex = grid.findLastEndIndex(grid.getPanes().getIndex(timeNanos));
+            timeNanos = addSaturated(grid.getPanes().getStartNanos(endIndex) - 1, delayNanos);
+        }
+        return timeNanos;
+    }
+
+    private Stream<LogicalPlan> streamPlans() {
+        return listDataflows().stream()
+                .flatMap(dataflow -> catalog.listQueries(dataflow.id()).stream())
+                .map(entry -> entry.query().plan());
     }
 
     /** The dataflow that is furthest ahead decides, because the others would add their lag to its latency. */
@@ -82,7 +104,8 @@ record IdleAdvances(
                 .reduce(Watermarks::min);
         return active.orElseGet(() -> {
             // Advances are at most the other half of the timeout apart.
-            long clockNanos = progress.getClock().computeWatermarkNanos(progress.getTimeoutMillis() / 2);
+            long clockNanos = progress.getClock()
+                    .computeWatermarkNanos(progress.getTimeoutMillis() / 2, this::computeFinalWatermark);
             long targetNanos = others.stream()
                     .mapToLong(other -> convertWatermark(other, other.findHighestNanos()))
                     .reduce(Math.min(clockNanos, getPresentWatermarkNanos()), Math::max);

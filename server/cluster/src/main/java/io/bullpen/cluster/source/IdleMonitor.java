@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Implements {@code 'idle-timeout'}: records the watermark advances of each stream's idle partitions. */
 public final class IdleMonitor {
@@ -222,7 +223,7 @@ public final class IdleMonitor {
                 return CompletableFuture.allOf();
             }
             lastAdvanceMillis = nowMillis;
-            return recordAdvances(advances)
+            return recordAdvances(advances, silent ? progress.getClock().computeDelayNanos() : null)
                     .thenRunAsync(
                             () -> {
                                 if (silent) {
@@ -234,7 +235,7 @@ public final class IdleMonitor {
         }
 
         /** Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late. */
-        private CompletableFuture<Catalog> recordAdvances(List<SourcePoint> advances) {
+        private CompletableFuture<Catalog> recordAdvances(List<SourcePoint> advances, @Nullable Long idleDelayNanos) {
             StreamEntry stream = progress.getStream();
             List<Integer> dataflowIds = control.getCatalog().listDataflows(table).stream()
                     .map(DataflowEntry::id)
@@ -249,7 +250,9 @@ public final class IdleMonitor {
                             .toList();
                     boolean sameTable = dataflowIds.stream()
                             .anyMatch(id -> catalog.dataflows().containsKey(id));
-                    return sameTable ? List.of(new CatalogChange.AdvanceWatermarks(table, confirmed)) : List.of();
+                    return sameTable
+                            ? List.of(new CatalogChange.AdvanceWatermarks(table, confirmed, idleDelayNanos))
+                            : List.of();
                 });
             };
             return control.updateCatalog(new ClusterControl.Hold.Readers(table), confirmation)

@@ -39,8 +39,6 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     /** The first record alone could be late, and so lie below the lost ones. */
     private static final int SCANNED_OFFSET_COUNT = 100;
 
-    private static final int ORDERED_ROW_COUNT = 3;
-
     /** Many records can share one time, so the search for ordered rows goes further. */
     private static final int MAX_ORDERED_OFFSET_COUNT = 10_000;
 
@@ -198,8 +196,7 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
      * points. An accepted record is at most {@code 'max-future-skew'} ahead of a time at which it existed: the broker's
      * timestamp of a successor, or else {@code nowNanos}. In a table without that option, no bound exists.
      *
-     * <p>Where producers set the timestamps, successors that are not late bound the lost records instead. They count as such once
-     * {@link #ORDERED_ROW_COUNT} of them have each exceeded {@code cutNanos} and all earlier ones, which a burst of late rows does not.
+     * <p>Where producers set the timestamps, the first successor that is not late bounds the lost records instead.
      *
      * @param cutNanos a time that the partitions had reached before the loss, or {@code Long.MAX_VALUE} if the feed may have changed
      */
@@ -217,33 +214,30 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
         }
         Long maxSkewNanos = stream.table().maxFutureSkewNanos();
         Map<Integer, Long> appendTimes = new HashMap<>();
-        Map<Integer, List<Long>> orderedTimes = new HashMap<>();
+        Map<Integer, OrderedRows> orderedRows = new HashMap<>();
         LongSummaryStatistics eventTimes = new LongSummaryStatistics();
         TopicScanner.Visitor visitor = (partition, record, kind, classifier) -> {
             if (record.hasLogAppendTime()) {
                 appendTimes.putIfAbsent(partition, TimeUnit.MILLISECONDS.toNanos(record.getTimestampMillis() + 1));
             } else if (maxSkewNanos != null && kind == RecordClassifier.Kind.ROW) {
-                List<Long> times = orderedTimes.computeIfAbsent(partition, _ -> new ArrayList<>());
-                long timeNanos = classifier.getTimeNanos();
-                if (times.size() < ORDERED_ROW_COUNT && timeNanos > (times.isEmpty() ? cutNanos : times.getLast())) {
-                    times.add(timeNanos);
-                }
-                if (times.size() == ORDERED_ROW_COUNT) {
-                    appendTimes.putIfAbsent(
-                            partition,
-                            Math.min(
-                                    nowNanos,
-                                    addSaturated(times.getLast(), stream.table().latenessNanos())));
-                }
+                orderedRows
+                        .computeIfAbsent(partition, _ -> new OrderedRows(cutNanos))
+                        .addRow(classifier.getTimeNanos());
             }
             if (maxSkewNanos == null && kind == RecordClassifier.Kind.ROW) {
                 eventTimes.accept(classifier.getTimeNanos() + stream.table().latenessNanos() + 1);
             }
         };
-        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor)
-                .thenApply(_ -> firstPoints.stream()
-                        .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
-                        .reduce(eventTimes.getMax(), Math::max));
+        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenApply(_ -> {
+            orderedRows.forEach((partition, rows) -> appendTimes.putIfAbsent(
+                    partition,
+                    Math.min(
+                            nowNanos,
+                            addSaturated(rows.getPunctualNanos(), stream.table().latenessNanos()))));
+            return firstPoints.stream()
+                    .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
+                    .reduce(eventTimes.getMax(), Math::max);
+        });
     }
 
     /** Returns an event time above the accepted records that were appended before {@code appendNanos}. */
