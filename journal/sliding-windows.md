@@ -51,7 +51,9 @@ One algorithm now serves `TUMBLE`, `CUMULATE` and `HOP`. `DENSE_RANK` counts onl
 | the same, `CUMULATE` | 355 -> 299 | 70 -> 36 | 34 -> 39 |
 | top 3 by time, `HOP` of 60 slides, in which no row is dominated | not run -> 1,312 | 504 | 773 |
 
-LONGHOP
+The window of 900 panes ran in a local cluster at dc5fbdb7: 40,000 symbols, 40,000 events/s, two threads and a 9 GB heap, in one run. The state went from 1,474 to
+1,476 MB when the first pane expired, and nothing was paged. In the next 70 s the median delay was 0.66 s, and the highest 1.68 s, during a full checkpoint.
+That query has no results, so the tests check them.
 
 ## What remains
 

@@ -240,7 +240,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     }
 
     private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {
-        return openGroups.compute(operand, (_, group) -> group == null || group.isFull() ? factory.get() : group);
+        return openGroups.compute(operand, (_, group) -> group == null || group.isClosed() ? factory.get() : group);
     }
 
     private DistinctStrings bindDistinctStrings(ColumnReference column) {

@@ -19,6 +19,7 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
     private final Supplier<Signatures> signatureBuffer;
     private final Supplier<Boolean> hasSignatures;
     private int predicateCount;
+    private boolean used;
 
     private static final class Signatures {
         /** Is unspecified in a block whose union equals its intersection. */
@@ -44,8 +45,9 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
     /** Writes the signatures of the rows of {@code values} in [start, end) to the same elements of {@code signatures}. */
     abstract void lookUpSignatures(Vector values, int start, int end, long[] signatures);
 
-    final boolean isFull() {
-        return predicateCount == MAX_PREDICATE_COUNT;
+    /** Returns true if the group takes no further predicate. The signatures that it has stored would lack its bit. */
+    final boolean isClosed() {
+        return predicateCount == MAX_PREDICATE_COUNT || used;
     }
 
     final int getPredicateCount() {
@@ -56,6 +58,7 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
         long bit = 1L << predicateCount++;
         addPredicate(predicate, bit);
         return mask -> {
+            used = true;
             boolean decided = hasSignatures.get();
             if (decided) {
                 keepRows(bit, mask);

@@ -247,6 +247,19 @@ class ExpressionScopeTest {
     }
 
     @Test
+    void decidesAStringPredicateThatIsBoundAfterABatch() {
+        ColumnReference column = new ColumnReference("text", SqlType.VARCHAR);
+        ScopeFixture strings = new ScopeFixture(List.of(column));
+        Object[][] rows = {{"a"}, {"b"}};
+        for (String text : List.of("a", "b")) {
+            List<Expression> predicates = List.of(new Call(ScalarFunction.EQUAL, List.of(column, Literal.of(text, SqlType.VARCHAR)), SqlType.BOOLEAN));
+            RowFilter filter = strings.getScope().bindPredicate(predicates.getFirst(), (_, _) -> {});
+            strings.sendBatch(rows);
+            assertSameSelections(predicates, List.of(filter), new Interpreter(List.of("text")).bindExpressions(predicates), rows);
+        }
+    }
+
+    @Test
     void readsAColumnLazilyAndOncePerBatch() {
         ColumnReader first = scope.bind(buildThreshold(findColumn(SqlType.BIGINT), 1));
         ColumnReader second = scope.bind(buildThreshold(findColumn(SqlType.BIGINT), 2));
