@@ -17,8 +17,7 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>No method takes or returns a vector: unless the JIT compiler inlined it, every call would allocate.
  */
 public final class MaskKernels {
-    public static final VectorSpecies<Long> LONGS =
-            LongVector.SPECIES_PREFERRED.length() > Byte.SIZE ? LongVector.SPECIES_512 : LongVector.SPECIES_PREFERRED;
+    public static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
     private static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
@@ -29,9 +28,7 @@ public final class MaskKernels {
     private static final long[] ROW_BITS =
             IntStream.range(0, Long.SIZE).mapToLong(row -> 1L << row).toArray();
 
-    private static final int[] BIT_INDEXES = createIndexTable(INDEXES.length()).toArray();
-    private static final long[] COMPRESSIONS =
-            createIndexTable(LONGS.length()).asLongStream().toArray();
+    private static final int[] BIT_INDEXES = createIndexTable(INDEXES.length());
 
     private MaskKernels() {}
 
@@ -197,22 +194,6 @@ public final class MaskKernels {
         return end;
     }
 
-    /** Copies the rows of {@code mask} to the start of {@code target}, and overwrites up to eight further elements. */
-    public static void compressWords(long[] mask, int rowCount, long[] source, long[] target) {
-        long[] words = padWords(source, rowCount);
-        int end = 0;
-        for (int index = 0, count = RowMask.countWords(rowCount); index < count; index++) {
-            long bits = mask[index];
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                int laneBits = (int) (bits >>> lane) & ((1 << LONGS.length()) - 1);
-                LongVector.fromArray(LONGS, COMPRESSIONS, laneBits * LONGS.length())
-                        .selectFrom(LongVector.fromArray(LONGS, words, index * Long.SIZE + lane))
-                        .intoArray(target, end);
-                end += Integer.bitCount(laneBits);
-            }
-        }
-    }
-
     /** Copies the rows of {@code mask} to the same rows of {@code target}. Both arrays are padded. */
     public static void blendWords(RowMask mask, long[] source, long[] target) {
         long[] maskWords = mask.getWords();
@@ -269,10 +250,11 @@ public final class MaskKernels {
     }
 
     /** For each combination of {@code laneCount} bits, lists that many elements, which start with the indexes of those bits. */
-    private static IntStream createIndexTable(int laneCount) {
+    private static int[] createIndexTable(int laneCount) {
         return IntStream.range(0, 1 << laneCount)
                 .flatMap(bits -> IntStream.range(0, 2 * laneCount)
                         .filter(index -> index >= laneCount || (bits >>> index & 1) != 0)
-                        .limit(laneCount));
+                        .limit(laneCount))
+                .toArray();
     }
 }

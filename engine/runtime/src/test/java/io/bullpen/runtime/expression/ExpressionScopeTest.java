@@ -252,10 +252,12 @@ class ExpressionScopeTest {
         ScopeFixture strings = new ScopeFixture(List.of(column));
         Object[][] rows = {{"a"}, {"b"}};
         for (String text : List.of("a", "b")) {
-            List<Expression> predicates = List.of(new Call(ScalarFunction.EQUAL, List.of(column, Literal.of(text, SqlType.VARCHAR)), SqlType.BOOLEAN));
+            List<Expression> predicates = List.of(new Call(
+                    ScalarFunction.EQUAL, List.of(column, Literal.of(text, SqlType.VARCHAR)), SqlType.BOOLEAN));
             RowFilter filter = strings.getScope().bindPredicate(predicates.getFirst(), (_, _) -> {});
             strings.sendBatch(rows);
-            assertSameSelections(predicates, List.of(filter), new Interpreter(List.of("text")).bindExpressions(predicates), rows);
+            assertSameSelections(
+                    predicates, List.of(filter), new Interpreter(List.of("text")).bindExpressions(predicates), rows);
         }
     }
 
