@@ -66,6 +66,15 @@ One other process left it 75% of its speed, and changed nothing.
 | `throttle-broker` | 0.6 | none | 0 |
 | `slow-worker-link`, which begins after 10 s of measuring | 1.4 | 12.7 | 1 |
 
+The intermittent kinds, 2 s of every 5, had exactly-once output too. The machine was overloaded in that run, and a link's delay of 124 ms caused a takeover before the first fault. So its times are upper bounds:
+
+| kind | longest stall, s | last result above 2 s, s after the fault | generations |
+| --- | --- | --- | --- |
+| `throttle-worker-intermittently`; the takeover came only in the second episode | 2.6 | 7.9 | 1 |
+| `slow-worker-link-intermittently` | 0.8 | none | 2 |
+| `throttle-broker-intermittently` | 0.7 | none | 0 |
+| `slow-broker-link-intermittently`, which begins after 10 s | 1.2 | 28.1 | 0 |
+
 ## The demand
 
 Two rules stop slowness from looking like a lack of cores. Samples are skipped while a worker of the copy is degraded or slow. And a backlog adds tasks only if some thread is 70% busy; the old rule, a mean of 30%, was met by tasks that

@@ -11,6 +11,7 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
@@ -219,7 +220,12 @@ public final class Scenario {
         }
         // This awaits all earlier statements too. The reference would pass the expired records to a later query.
         awaitSuccess(() -> cluster.executeStatement("CREATE OR REPLACE FUNCTION unused(x BIGINT) RETURN x"));
-        simulator.runFor(RETENTION_MILLIS);
+        // The leader's own resumption of a query is a statement too, and gets the same time.
+        List<Integer> suspendedIds;
+        do {
+            suspendedIds = listQueriesWithoutRoom();
+            simulator.runFor(RETENTION_MILLIS);
+        } while (!listQueriesWithoutRoom().containsAll(suspendedIds));
         readCatalog()
                 .streams()
                 .forEach((table, stream) ->
@@ -230,6 +236,14 @@ public final class Scenario {
         }
         cluster.getProcess(cluster.listNodes().getLast()).kill();
         runFaults(random.nextInt(3));
+    }
+
+    private List<Integer> listQueriesWithoutRoom() {
+        return cluster.findLeader().stream()
+                .flatMap(leader -> CatalogLookup.listCurrentQueries(leader.getCatalog()).stream())
+                .filter(entry -> entry.insufficientThreadCount() > 0)
+                .map(entry -> entry.query().id())
+                .toList();
     }
 
     private void runFaults(int faultCount) {
