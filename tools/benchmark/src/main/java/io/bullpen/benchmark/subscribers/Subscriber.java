@@ -42,23 +42,16 @@ final class Subscriber {
         return subscribed;
     }
 
-    /** Connects to the next of {@code addresses}, and sends the statement. */
+    /** Connects to the next of {@code addresses}, and sends the start-up message. */
     void connect(List<InetSocketAddress> addresses, Selector selector) throws IOException {
         listRows().reversed().stream()
                 .findFirst()
                 .ifPresent(last -> position = last.fields()[last.fields().length - 1]);
-        String keys = symbols.stream().collect(Collectors.joining("','", "'", "'"));
         byte[] parameters = "user\0bullpen\0\0".getBytes(StandardCharsets.UTF_8);
-        byte[] sql = "COPY (SUBSCRIBE bars WHERE symbol IN (%s) FROM '%s') TO STDOUT\0"
-                .formatted(keys, position)
-                .getBytes(StandardCharsets.UTF_8);
-        ByteBuffer request = ByteBuffer.allocate(parameters.length + sql.length + 13)
+        ByteBuffer request = ByteBuffer.allocate(parameters.length + 8)
                 .putInt(parameters.length + 8)
                 .putInt(PROTOCOL_VERSION)
                 .put(parameters)
-                .put((byte) 'Q')
-                .putInt(sql.length + 4)
-                .put(sql)
                 .flip();
         input.clear();
         SocketChannel socket = SocketChannel.open(addresses.get(attemptCount++ % addresses.size()));
@@ -71,6 +64,18 @@ final class Subscriber {
         }
     }
 
+    private ByteBuffer encodeStatement() {
+        String keys = symbols.stream().collect(Collectors.joining("','", "'", "'"));
+        byte[] sql = "COPY (SUBSCRIBE bars WHERE symbol IN (%s) FROM '%s') TO STDOUT\0"
+                .formatted(keys, position)
+                .getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(sql.length + 5)
+                .put((byte) 'Q')
+                .putInt(sql.length + 4)
+                .put(sql)
+                .flip();
+    }
+
     /** Reads what has arrived, and throws after an error or the end of the connection. */
     void receiveMessages(SocketChannel socket) throws IOException {
         if (socket.read(input) < 0) {
@@ -80,7 +85,9 @@ final class Subscriber {
         int end = 0;
         String error = null;
         while (end + 5 <= input.position() && end + 1 + input.getInt(end + 1) <= input.position()) {
-            if (input.get(end) == 'H') {
+            if (input.get(end) == 'Z' && error == null) {
+                socket.write(encodeStatement());
+            } else if (input.get(end) == 'H') {
                 subscribed = true;
             } else if (input.get(end) == 'E') {
                 error = new String(input.array(), end + 5, input.getInt(end + 1) - 4, StandardCharsets.UTF_8)
