@@ -24,15 +24,28 @@ public record ReplayMark(
         this(dataflowId, timeNanos, points, true);
     }
 
-    /** Returns the mark of {@code points}. No earlier row exceeds a watermark by more than the lateness and the skew. */
-    public static ReplayMark ofWatermarks(int dataflowId, StreamTable table, List<SourcePoint> points) {
+    /**
+     * Returns the mark of {@code points}. No earlier row exceeds a watermark by more than the lateness, the skew and its clock lead, so
+     * there is none after a row with an unknown lead.
+     */
+    public static Optional<ReplayMark> ofWatermarks(int dataflowId, StreamEntry stream, List<SourcePoint> points) {
+        long leadNanos = points.stream()
+                .flatMap(point -> stream.getClockLeads(point.partition()).leads().stream()
+                        .filter(lead -> lead.offsets().start() < point.offset()))
+                .mapToLong(ClockLead::leadNanos)
+                .reduce(0, Math::max);
+        if (leadNanos == ClockLead.UNKNOWN_NANOS) {
+            return Optional.empty();
+        }
+        StreamTable table = stream.table();
         long watermarkNanos =
                 points.stream().mapToLong(SourcePoint::watermarkNanos).reduce(Long.MIN_VALUE, Math::max);
         long skewNanos = Objects.requireNonNullElse(table.maxFutureSkewNanos(), 0L);
         long timeNanos = watermarkNanos == Long.MIN_VALUE
                 ? Long.MIN_VALUE
-                : addSaturated(addSaturated(watermarkNanos, table.latenessNanos() + 1), skewNanos);
-        return new ReplayMark(dataflowId, timeNanos, points, false);
+                : addSaturated(
+                        addSaturated(watermarkNanos, table.latenessNanos() + 1), addSaturated(skewNanos, leadNanos));
+        return Optional.of(new ReplayMark(dataflowId, timeNanos, points, false));
     }
 
     public Optional<SourcePoint> findPoint(int partition) {

@@ -1,7 +1,6 @@
 package io.bullpen.catalog;
 
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +44,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                                     .ranges()));
             StreamEntry stream = catalog.getStream(input.table());
             changes.add(stream.withSideOutputs(committed)
-                    .withFinalMarks(listFinalMarks(stopped, input, stream.table()))
+                    .withFinalMarks(listFinalMarks(stopped, input, stream))
                     .withReadPositions(input.selectValues(recovery.readPositions())));
             new SideOutputOwnership(catalog, input.table())
                     .planPass(stopped, List.of(), Math.max(minId, catalog.nextId()) + input.index())
@@ -62,7 +61,7 @@ public record SideOutputOwnership(Catalog catalog, String table) {
      * Returns the start, the last checkpoint and the read positions of {@code stopped}, between which a later query must not begin
      * with an unknown watermark. The offsets of a failed dataflow may name other records.
      */
-    private static List<ReplayMark> listFinalMarks(DataflowEntry stopped, DataflowInput input, StreamTable table) {
+    private static List<ReplayMark> listFinalMarks(DataflowEntry stopped, DataflowInput input, StreamEntry stream) {
         if (stopped.error() != null) {
             return List.of();
         }
@@ -78,16 +77,17 @@ public record SideOutputOwnership(Catalog catalog, String table) {
                 .toList();
         List<SourcePoint> last = mergePoints(List.of(replayed, read), BinaryOperator.maxBy(OFFSET_ORDER));
         List<ReplayMark> marks = new ArrayList<>();
-        marks.add(
-                stopped.isSideOutputPass()
-                        ? ReplayMark.ofWatermarks(stopped.id(), table, starts)
-                        : new ReplayMark(stopped.id(), stopped.startNanos(), starts));
+        if (stopped.isSideOutputPass()) {
+            ReplayMark.ofWatermarks(stopped.id(), stream, starts).ifPresent(marks::add);
+        } else {
+            marks.add(new ReplayMark(stopped.id(), stopped.startNanos(), starts));
+        }
         if (!replayed.equals(starts) && !stopped.isSideOutputPass()) {
             marks.add(new ReplayMark(
                     stopped.id(), recovery.checkpoint().position().timeNanos(), replayed));
         }
         if (!replayed.containsAll(last)) {
-            marks.add(ReplayMark.ofWatermarks(stopped.id(), table, last));
+            ReplayMark.ofWatermarks(stopped.id(), stream, last).ifPresent(marks::add);
         }
         return marks.size() > 1 ? marks : List.of();
     }

@@ -16,6 +16,7 @@ import io.bullpen.lifecycle.source.StartPoints;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -109,12 +110,13 @@ record StreamStart(
         return listHealthyDataflows(context, table).stream()
                 .map(dataflow -> ReplayMark.ofWatermarks(
                         dataflow.id(),
-                        stream.table(),
+                        stream,
                         context.control().getStatus().listPartitions(dataflow, table).stream()
                                 .filter(reader -> reader.watermarkNanos() != Long.MIN_VALUE)
                                 .map(reader -> new SourcePoint(
                                         reader.partition(), reader.nextOffset(), reader.watermarkNanos()))
                                 .toList()))
+                .flatMap(Optional::stream)
                 .toList();
     }
 

@@ -130,6 +130,24 @@ class ReplayedFeedTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    /** The future records have an unknown lead, so the dropped query's watermark stays an hour behind them. */
+    @Test
+    void readsTheFutureRecordsThatADroppedQueryHadPassed() {
+        appendRows(originMillis - 3_600_000, 100);
+        appendRows(originMillis + 30_000, 200);
+        startClusterWithoutQuery("off");
+        execute(COUNTS);
+        simulator.runFor(100_000);
+        execute("DROP QUERY counts PURGE");
+        simulator.runFor(5000);
+
+        execute(COUNTS.replace("earliest", "2027-01-07 23:50:00"));
+        appendRows(simulator.getEpochMillis(), 1);
+
+        assertOutputEqualsReference();
+        assertThat(readResults("counts")).containsExactly(COMPLETE_WINDOW, COMPLETE_WINDOW);
+    }
+
     @Test
     @ExpectedFailure(bug = "N231", message = "windows whose time has passed")
     void closesTheWindowsOfFutureRecordsOnceTheirTimeHasPassed() {
