@@ -95,3 +95,22 @@ directives file with fifty patterns. A coordinator without C2 saves about 35 ns 
 
 To reduce the noise, a last round moved each worker to the next four cores twice a second. It gave 483,000 events per CPU-second without the limits, 514,000 with them,
 and 533,000 with the methods that the codecs' steps call inlined too (kept). The second halves had 606,000, 615,000 and 628,000.
+
+## Latency of the first seconds
+
+A recording of one start at 500,000 events/s showed no single cause. In the first two seconds, the task threads built their graphs (about 0.3 s before the first step), decoded in the interpreter, and had
+about 170 deoptimizations. Many of those were in code that the warm-up had compiled without ever seeing real source rows, rows shared within a worker, or a timed step. One commit took 0.37 s, and a collection 0.08 s.
+
+The warm-up now passes its rows through the table's encoder, Kafka's batch format, the decoder and a reader's buffer, and has those cases. These are the highest commit latencies, in seconds, of alternating
+verified runs of `bench --warm-up 0s` with one worker, on a machine that ran other work:
+
+| cores for everything | events/s | before, 35074d27 | after, bf3f8b3c |
+| --- | --- | --- | --- |
+| 8, of which 3 for the worker | 500,000 | 2.2, 2.3, 1.8 | 1.8, 1.7, 1.9 |
+| 3 | 50,000 | 1.7, 3.1, 2.4 | 1.8, 3.8, 1.8 |
+
+The first row suggests 0.3 s, but its ranges overlap, and the second shows nothing. **The start is not solved.** Not tried:
+
+- Build the first graph while the task waits for its first record.
+- Warm on the last records of the real topic. That covers every format, registries included, and gives the compiler true distributions. It does not help a new topic.
+- Send the warm-up's batches through a scratch topic and over the links, which would warm the Kafka client's requests, the transport and a bundled broker.

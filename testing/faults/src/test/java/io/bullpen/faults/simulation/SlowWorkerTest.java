@@ -277,7 +277,7 @@ class SlowWorkerTest extends ClusterFixture {
     private long measureMaxDelayMillis(int durationMillis) {
         long maxMillis = 0;
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-            runFeed(100);
+            runFeedWithCurrentOutput("totals", 100);
             // The feed has 20 events per second, and each one has a result.
             int missingCount = countRecords("events") - countRecords("bullpen.results.totals");
             maxMillis = Math.max(maxMillis, TimeUnit.SECONDS.toMillis(missingCount) / 20 - 200);
