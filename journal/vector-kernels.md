@@ -38,7 +38,7 @@ values need no kernels of their own. A key that has both a long and a short run 
 
 ## Portable operations
 
-An operation that is not intrinsic allocates, and is about a hundred times slower. The kernels avoid `VectorMask.fromLong`, `compress` and conversions between long and double,
+An operation that is not intrinsic allocates, and is many times slower. The kernels avoid `VectorMask.fromLong`, `compress` and conversions between long and double,
 which I expect NEON or AVX2 to lack. Profiles of mixes 1 and 2 with AVX2, and of the options workload with AVX-512, show no allocating vector code after the warm-up. The tests
 pass with 128-bit vectors. **Nothing has run on ARM.**
 
