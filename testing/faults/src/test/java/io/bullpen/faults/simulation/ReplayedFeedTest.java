@@ -160,6 +160,21 @@ class ReplayedFeedTest extends ClusterFixture {
         assertThat(readResults("counts")).as("windows whose time has passed").hasSize(3);
     }
 
+    @Test
+    @ExpectedFailure(bug = "N225a", message = "windows of deleted records")
+    void omitsThePartialWindowOfDeletedFutureRecords() {
+        startClusterWithoutQuery("off");
+        appendRows(originMillis + 30_000, 50);
+        simulator.runFor(3000);
+        expireEvents(50);
+        execute(COUNTS);
+        simulator.runFor(originMillis + 35_000 - simulator.getEpochMillis());
+
+        runLiveFeed(20_000);
+
+        assertThat(readResults("counts")).as("windows of deleted records").containsOnly(COMPLETE_WINDOW);
+    }
+
     /** Deletes the records up to a batch that is {@code lagMillis} late, and requires complete windows from there. */
     private void resumeAfterGap(int lagMillis, int laggingRowCount) {
         startClusterWithoutQuery("off");
