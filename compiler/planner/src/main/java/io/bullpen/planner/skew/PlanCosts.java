@@ -15,9 +15,11 @@ import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +36,17 @@ public record PlanCosts(
      *
      * @param unsplitNanos their cost for a row of a key that is not split
      * @param slicedNanos the cost of a split key's row for the task of its slice; 0 if no key can be split
+     * @param filterNanos the part of {@code slicedNanos} that is filters and joins; 0 if no pane needs them for all rows in the first stage
      * @param ownerNanos the cost of that row for the owner of its key
      * @param boundaryNanos the cost per event of one more slice in each step
      */
     record RoutingCosts(
-            Routing routing, double unsplitNanos, double slicedNanos, double ownerNanos, double boundaryNanos) {}
+            Routing routing,
+            double unsplitNanos,
+            double slicedNanos,
+            double filterNanos,
+            double ownerNanos,
+            double boundaryNanos) {}
 
     /** Prices the running queries of {@code context}. Balance matters when tasks are busy, so it assumes the peak rate. */
     public static PlanCosts estimateCosts(PlanningContext context) {
@@ -61,6 +69,7 @@ public record PlanCosts(
                 routing,
                 nanos,
                 split.slicedNanos.getOrDefault(routing, 0.0),
+                split.paneRoutings.contains(routing) ? split.filterNanos.getOrDefault(routing, 0.0) : 0,
                 split.ownerNanos.getOrDefault(routing, 0.0),
                 split.boundaryNanos.getOrDefault(routing, 0.0))));
         double routedNanos =
@@ -93,6 +102,8 @@ public record PlanCosts(
         private final Map<String, List<PhysicalNode>> consumersByNodeId;
         private final Map<Routing, Double> ownerNanos = new LinkedHashMap<>();
         private final Map<Routing, Double> slicedNanos = new HashMap<>();
+        private final Map<Routing, Double> filterNanos = new HashMap<>();
+        private final Set<Routing> paneRoutings = new HashSet<>();
         private final Map<Routing, Double> boundaryNanos = new HashMap<>();
         private final double totalNanos;
         private double readerNanos;
@@ -128,6 +139,11 @@ public record PlanCosts(
             }
             if (routing != null && routing.keys().stream().allMatch(this::isSourceColumn)) {
                 (sliced ? slicedNanos : ownerNanos).merge(routing, model.estimateSourceRowNanos(node), Double::sum);
+                if (sliced && node.operator() instanceof PhysicalOperator.RowWise) {
+                    filterNanos.merge(routing, model.estimateSourceRowNanos(node), Double::sum);
+                } else if (sliced && node.operator() instanceof PhysicalOperator.PaneAggregate) {
+                    paneRoutings.add(routing);
+                }
                 boundaryNanos.merge(routing, sliced ? model.estimateSliceNanos(node, routing) : 0, Double::sum);
             }
             for (PhysicalNode consumer : getConsumers(node)) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RoutingLoad implements SplittableLoad {
     /** A split queues all rows of its exchange and repeats their filters. */
     private static final double SPLIT_COST_FACTOR = 1.1;
+    /** That factor covers filters and joins up to this share of the costs. journal/work-items.md has the measurements. */
+    private static final double COVERED_FILTER_SHARE = 0.25;
+
     /** The part of a task's fair share from which a key is considered. */
     private static final double MIN_KEY_LOAD = 0.04;
 
@@ -123,8 +126,7 @@ final class RoutingLoad implements SplittableLoad {
             splitValues.add(key.text());
             evenShare -= observeShare(key);
         }
-        double unsplitNanos =
-                split.isEmpty() ? costs.unsplitNanos() : costs.slicedNanos() * SPLIT_COST_FACTOR + costs.ownerNanos();
+        double unsplitNanos = split.isEmpty() ? costs.unsplitNanos() : estimateSlicedNanos() + costs.ownerNanos();
         for (OwnedKey key : frequentKeys) {
             if (splitValues.contains(key.splitValue())) {
                 loads[key.ownerTask()] += key.share() * costs.ownerNanos();
@@ -157,7 +159,14 @@ final class RoutingLoad implements SplittableLoad {
     }
 
     private double estimateSliceLoad(KeySplit.SplitKey key) {
-        return observeShare(key) * costs.slicedNanos() * SPLIT_COST_FACTOR;
+        return observeShare(key) * estimateSlicedNanos();
+    }
+
+    /** Frames wait two stages for their boundaries, so they cannot share the filters and joins of the panes. */
+    private double estimateSlicedNanos() {
+        double repeatedNanos =
+                costs.boundaryNanos() > 0 ? costs.filterNanos() - COVERED_FILTER_SHARE * costs.slicedNanos() : 0;
+        return SPLIT_COST_FACTOR * costs.slicedNanos() + Math.max(0, repeatedNanos);
     }
 
     private double observeShare(KeySplit.SplitKey planned) {

@@ -1,0 +1,81 @@
+# Packed rows, tiles, and one row order per key set
+
+## Problem
+
+In mix 42864 the exchanges had 21% of the graph's samples, about 620 ns per event. The plan had five exchanges of all source rows and five of filtered ones,
+and each encoded, decoded and sorted its rows column by column. Vector kernels for windows need runs of equal keys, and half of the panes had few:
+74 of the 150 windows without a watchlist group by a joined column.
+
+## Method
+
+`bench-graph --tasks 4`, 3 to 5 s of warm-up and 3 or 4 s measured, without checkpoints, in CPU ns per event. Unless a table says otherwise, the 32-vCPU Emerald Rapids VM was shared and fully loaded.
+The same build then varied by 10% between minutes. So the variants in one row ran at the same time, and exchanged their cores every 0.4 s. **Compare only within a row.** Each cell is one run, and
+differences under 3% are noise. All checksums were equal. The kernels of windows and frames changed between the rows.
+
+## The exchange
+
+A batch is packed once for all routings, into bit fields that fill 2 to 4 words. Strings keep the sender's codes, and a task learns each once for all channels. A receiver
+converts the blocks of all senders to one layout, sorts by time with one bucket pass, groups by key, and unpacks a column per tile.
+
+| design | commit | outcome |
+| --- | --- | --- |
+| Rows with adjacent words. Tasks of one worker get row indexes into the sender's immutable batch. | d3f717a5 | With the old plan: 2,634 against 2,894 on the mix (not at the same time). But **195 against 156 on `basic.sql`**, whose one exchange took 107 ns instead of 66. |
+| One array per word. A task of the same worker gets a copy of its words, by reference. | b0e1f1df | 138 against 131 on `basic.sql`. Kept. |
+
+A harness with only the exchanges of the mix (three channels, four orders, ten columns, and a consumer that evicts the cache) gave:
+
+| tasks, rows per step | adjacent words, indexes | array per word, copies |
+| --- | --- | --- |
+| 4, 200,000 | 260 | 236 |
+| 4, 500,000 | 292 | 271 |
+| 8, 500,000 | 334 | 259 |
+| 1, 500,000 | 368 | 359 |
+| 4, 200,000, all encoded | 352 | 361 |
+
+**Wrong guesses.**
+
+- I expected one miss per row to beat a pass per column. But the sort's own arrays evict the rows from the L2 cache, so that one miss goes to the L3 cache or to memory, at 10 to 15 ns. One word of all rows fits the
+  L2 cache, and is loaded in order.
+- I expected most of the gain from not encoding. With adjacent words, sharing cost 300 against 314 for encoding. A receiver of indexes loads a whole cache line for each of its rows, and the
+  sender can gather them while the batch is still in its cache.
+- I expected 150 ns for the four orders. Nearly every pass is bound by cache misses on arrays of a whole step, about 80 bytes per row and channel.
+
+**What became slower.** With many tasks, the receiver's map from the sender's codes is sparse, where codes per channel were dense. `basic.sql` with every task on its own worker
+costs 251 against 202 with 64 tasks, and 437 against 371 with 200. One thread runs all of those tasks, so their caches are cold. Dense codes per receiver would fix it, but the packed words could then not be shared among receivers.
+
+## Fewer exchanges
+
+The planner priced a new routing as one exchange of the query's filtered rows, plus 54 ns. But later queries join it, and it repeats the join and the predicates. It also chose `time` for the first frames
+by market, although `key` splits the same keys. With both corrected, the mix has three channels and four orders.
+
+## Runs for windows
+
+@@ABLATION@@
+
+| comparison | ns per event |
+| --- | --- |
+| mix: a `TileSort` for every key with 4 panes; none | 2,469; 2,406 |
+| mix: clusters over the step, with no derived panes and one `TileSort`; clusters within 2,048 keys; none of these | 2,307; 2,305; 2,364 |
+| `standard.sql`: no derived panes; panes derived from those by symbol | 631; 592 |
+| `standard.sql`: a `TileSort` from 6 panes; none | 525; 518 |
+| the mix's 195 windows alone, all two-phase: sorts and no derived panes; sorts; neither | 1,381; 1,605; 1,733 |
+| the same windows: two-phase; `key` with a merge and clusters | 1,560; 904 |
+| the same windows: two-phase; `key` without a merge; 2c594c4d | 1,493; 1,176; 1,625 |
+
+- **A sort per tile lost where the exchange can cluster.** Each sorted copy is a scope of its own, so it computes the arguments, their limbs and the join again. Clustering the keys of the exchange costs one sort of the
+  distinct keys, and shares everything. I had feared that the frames would lose their address order. Their share rose by about a point.
+- A `TileSort` remains for keys that no exchange determines, from 10 panes.
+- Deriving a window from finer panes wins if those have one key column, and loses with a compound key, which has nearly as many groups as a second has rows.
+- The planner kept the windows alone in two phases, at 1.7 times the cost. Its model gave the owner of the hottest key that key's share of the *groups* too, priced a filter at 3 ns, and knew no runs. With those three corrected it switches to `key`.
+
+## Tile size
+
+| mix | 16,384 rows | 4,096 rows | 2,048 rows and 1,024 keys |
+| --- | --- | --- | --- |
+| ns per event | 2,187 | 2,187 | 2,431 |
+
+Tiles have up to 8,192 rows. The specialized program's 2,048 lose here, because a tile visits about 500 operators through several objects each.
+
+## What is left
+
+@@LEFT@@
