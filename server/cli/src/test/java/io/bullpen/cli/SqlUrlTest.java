@@ -45,6 +45,7 @@ class SqlUrlTest {
                 new Class<?>[] {SqlService.class, SqlSession.class},
                 (proxy, method, _) -> switch (method.getName()) {
                     case "getLeaderToken" -> "";
+                    case "servesLocally" -> false;
                     case "findForwardingAddress" -> Optional.empty();
                     default -> proxy;
                 });
