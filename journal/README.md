@@ -27,6 +27,7 @@ One file per design decision, with the options, their measurements and the wrong
 
 - [State for OVER frames](over-frames.md)
 - [Frames for any 300 queries](lazy-frames.md)
+- [Deques, packed rings and sealed chunks for long frames](frame-history.md)
 - [CPU time of OVER, filters and record codecs](frame-and-codec-speed.md)
 - [The state of window aggregates](window-state.md)
 - [CPU time of panes, window merges and key tables](window-speed.md)
@@ -34,6 +35,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Top rows, sessions and gap filling](expiring-rows.md)
 - [Deduplication and the expiry of keys](key-expiry.md)
 - [Joins and unions of streams](stream-joins.md)
+- [Forming fewer pairs in interval joins](join-pairs.md)
 - [Several streams in one dataflow](several-streams.md)
 - [Windows in a time zone](time-zones.md)
 - [The state store](state-store.md)

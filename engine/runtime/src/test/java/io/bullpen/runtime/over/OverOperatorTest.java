@@ -399,6 +399,19 @@ class OverOperatorTest {
     }
 
     @Test
+    void writesOnlyNewChunksToADelta() {
+        OperatorHarness<OverOperator> harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 100_000), 0));
+        List<Map<String, Object>> rows = drawRows(new Random(1), 0, 128_140);
+        harness.feedRows(rows.subList(0, 128_000));
+        assertThat(writeState(harness.getOperator()::writeSnapshot).length()).isBetween(2_500, 5_000);
+        long endAddress = harness.getOperator().listLogs().getFirst().getEndAddress();
+        harness.feedRows(rows.subList(128_000, rows.size()));
+        assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(800);
+        assertThat(harness.getOperator().listLogs().getFirst().getEndAddress() - endAddress).isBetween(200L, 500L);
+    }
+
+    @Test
     void writesOnlyAppendedRowsToADelta() {
         OperatorHarness<OverOperator> harness = createHarness(
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, 1_000), 0));
