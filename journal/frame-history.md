@@ -48,10 +48,12 @@ In a cluster, at e98eaa66 on 8 cores of that machine, three runs:
 | the same, a killed worker | no output for 30 s | a delay of up to 11.8 s, and healthy within 20 s |
 | the same with 100 s frames, 200,000 events/s and 1.5 GB of heap | not run | **falls to about 50,000 events/s after 45 s** |
 
-The last case fails because the rings and decoded chunks of 240,000 keys fill the account before the logs do, so whole keys are evicted as before.
+The last case fails because the rings and decoded chunks of 240,000 keys fill the account before the logs do, so whole keys are evicted as before. With 2,000 symbols and 600 MB of heap, in
+one run on three shared cores, it held 200,000 events/s with 931 MB of state, of which 790 MB were on disk, at a delay of about 1 s. It recovered from a kill, and a sample of
+130,619 rows equalled the reference.
 
 On a shared machine, the five-minute high held 2M events/s for 120 s with four threads, 0.85 cores, 97 MB of state and a delay of at most 1.1 s. A longer
-run exceeded the disk that the broker could use.
+run exceeded the disk that the broker could use. In `bench-graph`, a quarter of that feed took 120 ns per event and 49 MB once the frame was full, after 400 s of event time.
 
 ## Each change
 

@@ -41,7 +41,7 @@ I did not find the cause of the peaks above 2 s. The two mechanisms were not tim
 ## What remains
 
 The 300 queries of `workloads/quotes/generate.py` with seed 1 read about 600,000 events/s on six threads, in one profiled run whose verification did not finish.
-`runtime/join` had 53% of the samples, and the search for pairs under 3%.
+`runtime/join` had 53% of the samples, and the search for pairs under 3%. At 60,000 events/s, all rows of its 44 interval joins equalled the reference.
 
 1. **Interning keys has 26%.** Twelve joins have the keys (symbol, price), which rarely repeat. Each compaction also discards the key table's strings and capacity.
    For short intervals, the shared join with the equality as two inequalities is probably cheaper. That needs a cost model, which still assumes that a join halves its input.

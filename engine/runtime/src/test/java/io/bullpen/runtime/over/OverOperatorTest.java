@@ -408,7 +408,8 @@ class OverOperatorTest {
         long endAddress = harness.getOperator().listLogs().getFirst().getEndAddress();
         harness.feedRows(rows.subList(128_000, rows.size()));
         assertThat(writeState(harness.getOperator()::writeDelta).length()).isLessThan(800);
-        assertThat(harness.getOperator().listLogs().getFirst().getEndAddress() - endAddress).isBetween(200L, 500L);
+        assertThat(harness.getOperator().listLogs().getFirst().getEndAddress() - endAddress)
+                .isBetween(200L, 500L);
     }
 
     @Test
