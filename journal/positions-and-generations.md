@@ -39,3 +39,32 @@ of a few seconds where a local retry would cost less.
 A hold needs no ID, epoch, expiry or withdrawal message. It names the leader's catalog version, and ends when the task
 sees a later one. The decision, a no-op after a failed statement, and a new leader's first record all end it. A fenced
 leader's hold names an old version, so it never takes effect.
+
+## A position topic per dataflow
+
+All dataflows wrote to one partition, and a `read_committed` reader waits for every open transaction of a partition. So one
+slow writer delayed the recovery and the takeover of all others. In the simulation, with one transaction of another dataflow
+open, a dataflow was not running 5 s after its worker was killed (`RecoveryTest`, both cases). It is current by then now, and a
+takeover's gap stays within 1 s (`StandbyTest`). This was not timed on processes.
+
+| layout | finding |
+| --- | --- |
+| A fixed number of partitions, chosen by the dataflow's ID | Queries and dataflows share their IDs, so two dataflows collide at random |
+| The same, assigned in the catalog | An upper limit on dataflows. Listing the offsets waits for the leaders of all partitions, and the repair of a split transaction reads all partitions of its first topic |
+| One more partition of the checkpoint topic | Existing topics would have to grow, and the sweeper deletes records in all of its partitions |
+| **A topic per dataflow** | Created beside the checkpoint topic. The fencer and the repairer are unchanged, because they take their first topic as a parameter |
+
+**There is no migration.** A recovery needs only the records of the last active generation, because the catalog has all earlier
+ones. So a generation records where it commits: `positionTopicId`, which is null in formats 1 to 3. The first recovery after an upgrade
+reads the shared topic, and its generation writes to the new one.
+
+That ID also closes an older hole. A missing topic was an error, but one that had been created again, or emptied by `DeleteRecords`
+or retention, looked like a generation without commits, whose output a recovery repeats. The ID shows the first case. The second shows
+without any further record: the leader deletes only after it has committed copies, so a topic that starts above 0 and has no copy has
+lost records. A loss stops that dataflow alone. A loss in the shared topic before the first recovery of an upgrade is found only if the topic is missing, as before.
+
+The saved states of suspended queries stay in the shared topic, because they outlive their dataflows. No recovery reads them.
+
+Two things needed a list of topics. The keys of the shared topic used to show a new leader which dataflows its predecessor had
+removed, and now the position topics do. And the catalog's writer commits the copies, so its fencing must cover every position topic.
+A writer of their own would not be fenced with its leader, and an old leader's copy could then replace a newer one.

@@ -261,6 +261,13 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> listTopics(String prefix) {
+        return callOnIdleSession(
+                "list the topics",
+                session -> session.callWithRetries(() -> session.getMetadata().listTopics(prefix)));
+    }
+
+    @Override
     public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
         return callOnIdleSession(
                 "describe %d topics".formatted(topics.size()),

@@ -95,6 +95,13 @@ class KafkaLogServiceTest {
     }
 
     @Test
+    void listsTheTopicsWithAPrefix() {
+        List.of("listed.2", "listed.10", "listed", "unlisted.1").forEach(cluster::createPartition);
+
+        assertThat(cluster.log.listTopics("listed.").join()).containsExactly("listed.10", "listed.2");
+    }
+
+    @Test
     void refusesAPositionWhoseBatchDiffersInTheSameLeaderEpoch() {
         LogPartition original = cluster.createPartition("before-restore");
         LogPartition restored = cluster.createPartition("after-restore");

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,11 +88,14 @@ public final class CatalogLog {
     /** Fences the current writer of the catalog, completes what it has left unfinished, and returns its successor. */
     public CompletableFuture<LogWriter> openWriter(Namespace namespace) {
         String writerId = namespace.getCatalogWriterId();
-        List<String> topics = List.of(
-                namespace.getCatalogPartition().topic(),
-                namespace.getPositionPartition().topic());
+        Stream<String> fixedTopics = Stream.of(
+                partition.topic(), namespace.getSharedPositionPartition().topic());
         return checkTopic()
-                .thenCompose(_ -> log.fenceWriters(List.of(writerId), topics))
+                .thenCombine(
+                        log.listTopics(namespace.getPositionTopicPrefix()),
+                        (_, positionTopics) -> Stream.concat(fixedTopics, positionTopics.stream())
+                                .toList())
+                .thenCompose(topics -> log.fenceWriters(List.of(writerId), topics))
                 .thenCompose(_ -> log.openWriter(writerId));
     }
 

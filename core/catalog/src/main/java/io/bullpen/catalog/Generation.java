@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One assignment of a dataflow to workers.
@@ -55,6 +56,8 @@ public record Generation(
      * @param sideOutputOffsets by source partition, the offset below which side outputs are committed
      * @param readPositions by source partition, the furthest position that a reader has committed
      * @param rowCounts the records that they and merged dataflows have committed
+     * @param positionTopicId the ID of the dataflow's position topic, in which the generation commits. Null before the first
+     *     generation, for a standby, and for a generation of formats 1 to 3, which committed in the shared one.
      */
     public record Recovery(
             @Stored("generationNumber") int generationNumber,
@@ -64,7 +67,25 @@ public record Generation(
             @Stored("readPositions") Map<Integer, ReadPosition> readPositions,
 
             @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
-            RowCounts rowCounts) {
+            RowCounts rowCounts,
+
+            @Stored(value = "positionTopicId", defaultJson = "null") @Nullable
+            String positionTopicId) {
+        public Recovery(
+                int generationNumber,
+                Checkpoint checkpoint,
+                OutputPositions outputs,
+                Map<Integer, Long> sideOutputOffsets,
+                Map<Integer, ReadPosition> readPositions,
+                RowCounts rowCounts) {
+            this(generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, null);
+        }
+
+        public Recovery withPositionTopicId(String topicId) {
+            return new Recovery(
+                    generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, topicId);
+        }
+
         /** Returns the furthest position that is committed beyond the checkpoint, or {@link Position#BEGINNING}. */
         public Position findReplayEnd() {
             return outputs.positions().stream()
@@ -132,7 +153,8 @@ public record Generation(
                         recovery.outputs(),
                         recovery.sideOutputOffsets(),
                         recovery.readPositions(),
-                        sums),
+                        sums,
+                        recovery.positionTopicId()),
                 standbys,
                 lastNumber);
     }

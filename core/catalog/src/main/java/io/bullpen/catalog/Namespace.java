@@ -19,8 +19,23 @@ public record Namespace(String prefix) {
         return new LogPartition(prefix + ".catalog", 0);
     }
 
-    public LogPartition getPositionPartition() {
+    /** Returns the partition with the saved states of queries, and with the positions that formats 1 to 3 wrote. */
+    public LogPartition getSharedPositionPartition() {
         return new LogPartition(prefix + ".positions", 0);
+    }
+
+    public LogPartition getPositionPartition(int dataflowId) {
+        return new LogPartition(getPositionTopicPrefix() + dataflowId, 0);
+    }
+
+    /** Returns the partition in which the generation that started from {@code start} commits its positions. */
+    public LogPartition getPositionPartition(int dataflowId, Generation.Recovery start) {
+        return start.positionTopicId() == null ? getSharedPositionPartition() : getPositionPartition(dataflowId);
+    }
+
+    /** Returns the text that precedes the dataflow ID in the name of a position topic. */
+    public String getPositionTopicPrefix() {
+        return prefix + ".positions.";
     }
 
     public LogPartition getLeasePartition() {
@@ -62,9 +77,10 @@ public record Namespace(String prefix) {
         return prefix + ".archive." + dataflowId;
     }
 
-    /** Returns true if a recovery reads the state or the input of a dataflow from {@code topic}. */
+    /** Returns true if a recovery reads the positions, the state or the input of a dataflow from {@code topic}. */
     public boolean isDataflowTopic(String topic) {
-        return topic.startsWith(prefix + ".checkpoints.") || topic.startsWith(prefix + ".archive.");
+        return Stream.of(getPositionTopicPrefix(), prefix + ".checkpoints.", prefix + ".archive.")
+                .anyMatch(topic::startsWith);
     }
 
     /** Returns the topic with the snapshots of {@code index}. */
@@ -81,7 +97,11 @@ public record Namespace(String prefix) {
     }
 
     public String getOutputWriterId(int dataflowId, int generation, int task) {
-        return prefix + ".output." + dataflowId + "." + generation + "." + task;
+        return getOutputWriterPrefix(dataflowId) + generation + "." + task;
+    }
+
+    public String getOutputWriterPrefix(int dataflowId) {
+        return prefix + ".output." + dataflowId + ".";
     }
 
     public String getStateWriterId(int dataflowId, int generation, int task) {

@@ -6,6 +6,7 @@ import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Stored;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
@@ -30,8 +31,9 @@ import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partition in which writers commit their positions, and task 0 commits complete checkpoints. It has
- * one key per task and one per dataflow, so the keys of a {@link PositionSnapshot} do not grow with the number of running queries.
+ * The partitions in which writers commit their positions, and task 0 commits complete checkpoints. A reader waits for every open
+ * transaction of a partition, so each dataflow has its own. It has one key per task and one for the checkpoint, so the keys of a
+ * {@link PositionSnapshot} do not grow with the number of running queries. A saved state outlives its dataflow, and is in the shared partition.
  */
 public final class PositionLog {
     private static final Json JSON = Json.forStoredData(Progress.class);
@@ -94,8 +96,9 @@ public final class PositionLog {
         }
     }
 
-    public static RecordChunk encodeProgress(Namespace namespace, int dataflowId, Progress progress) {
-        String key = dataflowId + "/"
+    /** {@code ownerId} is that of the query for a {@link SavedPart}, and otherwise that of the dataflow. */
+    public static RecordChunk encodeProgress(Namespace namespace, int ownerId, Progress progress) {
+        String key = ownerId + "/"
                 + switch (progress) {
                     case WriterProgress writer -> writer.task();
                     case SavedPart part -> part.task();
@@ -104,7 +107,10 @@ public final class PositionLog {
         // A snapshot keeps one record per key, and the replay points of thousands of partitions fit it only when
         // compressed.
         ByteSlice value = compressValue(JSON.encodeValue(progress));
-        return StoredFormat.POSITION.encodeRecords(namespace.getPositionPartition(), key, value);
+        LogPartition partition = progress instanceof SavedPart
+                ? namespace.getSharedPositionPartition()
+                : namespace.getPositionPartition(ownerId);
+        return StoredFormat.POSITION.encodeRecords(partition, key, value);
     }
 
     /** Returns the output writer of a record of the position topic, if that is a readable position of {@code dataflowId}. */
@@ -131,20 +137,25 @@ public final class PositionLog {
      */
     public static CompletableFuture<Generation.Recovery> readRecovery(
             LogService log, Namespace namespace, int dataflowId, Generation generation, List<QueryEntry> queries) {
-        return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
-            List<Progress> committed = snapshot.decodePayloads(dataflowId).stream()
-                    .map(PositionLog::decodeProgress)
-                    .filter(progress ->
-                            progress.generation() == generation.recovery().generationNumber())
-                    .toList();
-            return computeRecovery(generation, committed, queries);
-        });
+        Generation.Recovery inherited = generation.recovery();
+        if (inherited.generationNumber() == 0) {
+            return CompletableFuture.completedFuture(computeRecovery(generation, List.of(), queries));
+        }
+        LogPartition partition = namespace.getPositionPartition(dataflowId, inherited);
+        return PositionSnapshot.readSnapshot(log, partition, inherited.positionTopicId())
+                .thenApply(snapshot -> {
+                    List<Progress> committed = snapshot.decodePayloads(dataflowId).stream()
+                            .map(PositionLog::decodeProgress)
+                            .filter(progress -> progress.generation() == inherited.generationNumber())
+                            .toList();
+                    return computeRecovery(generation, committed, queries);
+                });
     }
 
-    /** Returns the last checkpoint that any generation of a dataflow has committed. */
+    /** Returns the last checkpoint that any generation of a dataflow has committed in its own position topic. */
     public static CompletableFuture<Optional<Checkpoint>> readLastCheckpoint(
             LogService log, Namespace namespace, int dataflowId) {
-        return PositionSnapshot.readSnapshot(log, namespace)
+        return PositionSnapshot.readSnapshot(log, namespace.getPositionPartition(dataflowId))
                 .thenApply(snapshot -> snapshot.decodePayloads(dataflowId).stream()
                         .flatMap(payload -> decodeProgress(payload) instanceof CheckpointProgress progress
                                 ? Stream.of(progress.checkpoint())
@@ -159,39 +170,43 @@ public final class PositionLog {
     public static CompletableFuture<SavedState> readSavedState(
             LogService log, Namespace namespace, QueryEntry suspended) {
         int queryId = suspended.query().id();
-        return PositionSnapshot.readSnapshot(log, namespace).thenApply(snapshot -> {
-            List<SavedPart> stored = snapshot.decodePayloads(queryId).stream()
-                    .map(value -> (SavedPart) decodeProgress(value))
-                    .sorted(Comparator.comparingInt(SavedPart::task))
-                    .toList();
-            // Every generation replaces the part of task 0. Their numbers give no order, because a merge changes the
-            // dataflow.
-            List<SavedPart> parts = stored.stream()
-                    .filter(part -> part.generation() == stored.getFirst().generation()
-                            && part.taskCount() == stored.getFirst().taskCount())
-                    .toList();
-            if (parts.isEmpty() || parts.size() != parts.getFirst().taskCount()) {
-                throw new QueryException(
-                        SqlState.DATA_CORRUPTED,
-                        "the position topic lists only %d parts of the saved state of query \"%s\"; resume it with 'start' = 'latest'"
-                                .formatted(parts.size(), suspended.query().name()));
-            }
-            return new SavedState(
-                    queryId,
-                    new Checkpoint(
-                            Position.atTime(suspended.endNanos()),
+        return PositionSnapshot.readSnapshot(log, namespace.getSharedPositionPartition())
+                .thenApply(snapshot -> {
+                    List<SavedPart> stored = snapshot.decodePayloads(queryId).stream()
+                            .map(value -> (SavedPart) decodeProgress(value))
+                            .sorted(Comparator.comparingInt(SavedPart::task))
+                            .toList();
+                    // Every generation replaces the part of task 0. Their numbers give no order, because a merge
+                    // changes the
+                    // dataflow.
+                    List<SavedPart> parts = stored.stream()
+                            .filter(part -> part.generation()
+                                            == stored.getFirst().generation()
+                                    && part.taskCount() == stored.getFirst().taskCount())
+                            .toList();
+                    if (parts.isEmpty() || parts.size() != parts.getFirst().taskCount()) {
+                        throw new QueryException(
+                                SqlState.DATA_CORRUPTED,
+                                "the position topic lists only %d parts of the saved state of query \"%s\"; resume it with 'start' = 'latest'"
+                                        .formatted(
+                                                parts.size(), suspended.query().name()));
+                    }
+                    return new SavedState(
+                            queryId,
+                            new Checkpoint(
+                                    Position.atTime(suspended.endNanos()),
+                                    parts.stream()
+                                            .flatMap(part -> part.replayPoints().stream())
+                                            .toList(),
+                                    parts.stream()
+                                            .flatMap(part -> part.listTaskStates().stream())
+                                            .toList(),
+                                    List.of()),
                             parts.stream()
-                                    .flatMap(part -> part.replayPoints().stream())
-                                    .toList(),
-                            parts.stream()
-                                    .flatMap(part -> part.listTaskStates().stream())
-                                    .toList(),
-                            List.of()),
-                    parts.stream()
-                            .flatMap(part -> part.readPositions().entrySet().stream())
-                            .collect(Collectors.toMap(
-                                    Map.Entry::getKey, Map.Entry::getValue, ReadPosition::max, TreeMap::new)));
-        });
+                                    .flatMap(part -> part.readPositions().entrySet().stream())
+                                    .collect(Collectors.toMap(
+                                            Map.Entry::getKey, Map.Entry::getValue, ReadPosition::max, TreeMap::new)));
+                });
     }
 
     private static Generation.Recovery computeRecovery(
@@ -235,7 +250,8 @@ public final class PositionLog {
                 outputs,
                 sideOutputOffsets,
                 readPositions,
-                RowCounts.sumCounts(rowCounts, queryIds::contains));
+                RowCounts.sumCounts(rowCounts, queryIds::contains),
+                inherited.positionTopicId());
     }
 
     static Progress decodeProgress(ByteSlice payload) {

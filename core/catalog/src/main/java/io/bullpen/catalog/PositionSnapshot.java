@@ -3,6 +3,9 @@ package io.bullpen.catalog;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
@@ -17,9 +20,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest record of each key of the position topic.
+ * The latest record of each key of a position topic.
  *
  * <p>The leader shortens that topic by committing copies of these records, and then deleting everything that it has
  * read. A task may commit between the read and the copy, so a copy counts only for a key without an original. Kafka's
@@ -32,6 +36,7 @@ public final class PositionSnapshot {
     private final LogPartition partition;
     private final SortedMap<String, StoredValue> valuesByKey = new TreeMap<>();
     private final long endOffset;
+    private boolean hasCopies;
 
     private record StoredValue(long offset, ByteSlice bytes, boolean original) {}
 
@@ -41,9 +46,23 @@ public final class PositionSnapshot {
     }
 
     /** Includes every transaction whose commit returned before the call. */
-    public static CompletableFuture<PositionSnapshot> readSnapshot(LogService log, Namespace namespace) {
-        LogPartition partition = namespace.getPositionPartition();
-        return log.listOffsets(partition.topic()).thenCompose(offsets -> readRange(log, partition, offsets.getFirst()));
+    public static CompletableFuture<PositionSnapshot> readSnapshot(LogService log, LogPartition partition) {
+        return readSnapshot(log, partition, null);
+    }
+
+    /**
+     * With a {@code topicId}, fails with a {@link QueryException} if the topic is missing, has been created again, or has lost
+     * records to anything but the leader. A recovery would otherwise repeat the output that those describe.
+     */
+    public static CompletableFuture<PositionSnapshot> readSnapshot(
+            LogService log, LogPartition partition, @Nullable String topicId) {
+        return log.listOffsets(partition.topic())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        topicId != null && LogException.isDataMissing(failure)
+                                ? createLossError(partition, "has been deleted")
+                                : failure))
+                .thenCompose(offsets -> readRange(log, partition, offsets.getFirst(), topicId)
+                        .thenCombine(checkTopicId(log, partition, topicId), (snapshot, _) -> snapshot));
     }
 
     public long getEndOffset() {
@@ -88,16 +107,38 @@ public final class PositionSnapshot {
         return payloads;
     }
 
+    private static CompletableFuture<Void> checkTopicId(
+            LogService log, LogPartition partition, @Nullable String topicId) {
+        if (topicId == null) {
+            return CompletableFuture.allOf();
+        }
+        return log.awaitTopic(partition.topic()).thenAccept(description -> {
+            if (description.filter(found -> found.id().equals(topicId)).isEmpty()) {
+                throw createLossError(partition, "has been deleted");
+            }
+        });
+    }
+
     private static CompletableFuture<PositionSnapshot> readRange(
-            LogService log, LogPartition partition, OffsetRange range) {
+            LogService log, LogPartition partition, OffsetRange range, @Nullable String topicId) {
         PositionSnapshot snapshot = new PositionSnapshot(partition, range.end());
         return PartitionScanner.scanRange(log, Runnable::run, partition, range, snapshot::addRecord)
-                .thenApply(_ -> snapshot)
+                .thenApply(_ -> {
+                    if (topicId != null && range.start() > 0 && !snapshot.hasCopies) {
+                        throw createLossError(partition, "has lost its records below offset " + range.start());
+                    }
+                    return snapshot;
+                })
                 // A deletion can overtake the scan.
                 .exceptionallyCompose(failure -> log.listOffsets(partition.topic())
                         .thenCompose(offsets -> offsets.getFirst().start() > range.start()
-                                ? readRange(log, partition, offsets.getFirst())
+                                ? readRange(log, partition, offsets.getFirst(), topicId)
                                 : CompletableFuture.failedFuture(failure)));
+    }
+
+    private static QueryException createLossError(LogPartition partition, String loss) {
+        return new QueryException(
+                SqlState.DATA_CORRUPTED, "the position topic \"%s\" %s".formatted(partition.topic(), loss));
     }
 
     void addRecord(RecordCursor record) {
@@ -106,6 +147,7 @@ public final class PositionSnapshot {
         byte[] bytes =
                 Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY).copyBytes();
         boolean original = !key.startsWith(COPY_PREFIX);
+        hasCopies |= !original;
         valuesByKey.merge(
                 original ? key : key.substring(COPY_PREFIX.length()),
                 new StoredValue(record.getOffset(), ByteSlice.of(bytes), original),

@@ -52,6 +52,11 @@ final class DryRunLog implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> listTopics(String prefix) {
+        return log.listTopics(prefix);
+    }
+
+    @Override
     public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
         return log.selectMissingTopics(topics);
     }

@@ -383,6 +383,13 @@ public final class SimulatedLog {
                         Collections.nCopies(topic.partitions().size(), leaderId)));
     }
 
+    List<String> listTopics(String prefix) {
+        return topics.keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .sorted()
+                .toList();
+    }
+
     List<SimulatedPartition> getPartitions(String name) {
         Topic topic = topics.get(name);
         if (topic == null) {

@@ -65,6 +65,11 @@ final class SimulatedLogClient implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> listTopics(String prefix) {
+        return sendRequest(() -> log.listTopics(prefix));
+    }
+
+    @Override
     public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
         return sendRequest(() -> topics.stream()
                 .filter(topic -> log.describeTopic(topic).isEmpty())

@@ -167,6 +167,18 @@ public final class MetadataCache {
         return List.copyOf(fetchMetadata(getAnyBroker(), topics).topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
     }
 
+    public List<String> listTopics(String prefix) {
+        return client
+                .executeCall(getAnyBroker(), MetadataRequest.Builder.allTopics(), MetadataResponse.class)
+                .data()
+                .topics()
+                .stream()
+                .map(topic -> topic.name())
+                .filter(name -> name.startsWith(prefix))
+                .sorted()
+                .toList();
+    }
+
     /** Returns false if the loaded {@code partition} is offline. */
     public boolean hasLeader(LogPartition partition) {
         PartitionLeader leader = leaders.get(partition);

@@ -28,6 +28,9 @@ public interface LogService extends AutoCloseable {
     /** Returns those {@code topics} that are known not to exist, with one request. */
     CompletableFuture<List<String>> selectMissingTopics(List<String> topics);
 
+    /** Returns the topics whose names start with {@code prefix}, sorted. One that has just been created may be missing. */
+    CompletableFuture<List<String>> listTopics(String prefix);
+
     /** Returns the offsets of each partition of {@code topic}, by partition index. */
     CompletableFuture<List<OffsetRange>> listOffsets(String topic);
 

@@ -34,6 +34,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> listTopics(String prefix) {
+        return home.listTopics(prefix);
+    }
+
+    @Override
     public CompletableFuture<List<String>> selectMissingTopics(List<String> topics) {
         return home.selectMissingTopics(topics);
     }

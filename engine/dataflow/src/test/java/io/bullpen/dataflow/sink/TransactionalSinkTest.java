@@ -48,7 +48,7 @@ class TransactionalSinkTest {
     @BeforeEach
     void createTopics() {
         log.ensureTopic(latePartition.topic(), 1);
-        log.ensureTopic(NAMESPACE.getPositionPartition().topic(), 1);
+        log.ensureTopic(NAMESPACE.getPositionPartition(1).topic(), 1);
     }
 
     @Test
@@ -67,7 +67,7 @@ class TransactionalSinkTest {
 
     @Test
     void commitsNoRecordWithoutItsPosition() {
-        log.setWritable(NAMESPACE.getPositionPartition().topic(), false);
+        log.setWritable(NAMESPACE.getPositionPartition(1).topic(), false);
         addLateRecord(7);
         CompletableFuture<Void> committed = flushStep(10);
 
@@ -84,7 +84,7 @@ class TransactionalSinkTest {
         }
 
         assertThat(countRecords(latePartition)).isEqualTo(4);
-        assertThat(countRecords(NAMESPACE.getPositionPartition())).isEqualTo(2);
+        assertThat(countRecords(NAMESPACE.getPositionPartition(1))).isEqualTo(2);
         assertThat(sink.getCommittedPosition()).isEqualTo(Position.atTime(4));
     }
 
@@ -211,7 +211,15 @@ class TransactionalSinkTest {
 
     private Generation.Recovery readRecovery() {
         Checkpoint start = Checkpoint.createInitial(Position.atTime(0), List.of());
-        var inherited = new Generation.Recovery(1, start, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
+        String topic = NAMESPACE.getPositionPartition(1).topic();
+        var inherited = new Generation.Recovery(
+                1,
+                start,
+                OutputPositions.NONE,
+                Map.of(),
+                Map.of(),
+                RowCounts.ZERO,
+                log.describeTopic(topic).orElseThrow().id());
         return simulator.awaitResult(PositionLog.readRecovery(
                 client, NAMESPACE, 1, new Generation(2, false, List.of(), inherited), List.of()));
     }

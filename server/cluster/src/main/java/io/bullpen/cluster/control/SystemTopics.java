@@ -3,6 +3,7 @@ package io.bullpen.cluster.control;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,12 +23,12 @@ public final class SystemTopics {
     public static CompletableFuture<Void> createClusterTopics(LogService log, Namespace namespace) {
         String catalogTopic = namespace.getCatalogPartition().topic();
         return CompletableFuture.allOf(
-                // An empty position topic beside an existing catalog would make a recovery repeat committed output.
+                // An empty one beside a catalog of formats 1 to 3 would make a recovery repeat committed output.
                 log.createTopic(catalogTopic, 1, PERMANENT)
                         .thenCompose(_ -> log.listOffsets(catalogTopic))
                         .thenCompose(offsets -> offsets.getFirst().end() == 0
                                 ? log.createTopic(
-                                        namespace.getPositionPartition().topic(),
+                                        namespace.getSharedPositionPartition().topic(),
                                         1,
                                         withSegmentBytes(POSITION_SEGMENT_BYTES))
                                 : CompletableFuture.allOf()),
@@ -38,10 +39,23 @@ public final class SystemTopics {
     /** Returns the settings of {@code topic} without which Kafka would delete records that a recovery needs. */
     public static Map<String, String> getRequiredSettings(Namespace namespace, String topic) {
         boolean permanent = topic.equals(namespace.getCatalogPartition().topic())
-                || topic.equals(namespace.getPositionPartition().topic())
+                || topic.equals(namespace.getSharedPositionPartition().topic())
                 || topic.startsWith(namespace.getIndexTopic(""))
                 || namespace.isDataflowTopic(topic);
         return permanent ? PERMANENT : Map.of();
+    }
+
+    /** Returns the ID of the topic. No generation may have committed in it yet. */
+    public static CompletableFuture<String> createPositionTopic(LogService log, Namespace namespace, int dataflowId) {
+        String topic = namespace.getPositionPartition(dataflowId).topic();
+        return log.createTopic(topic, 1, withSegmentBytes(POSITION_SEGMENT_BYTES))
+                .thenCompose(_ -> log.awaitTopic(topic))
+                .thenApply(description -> description
+                        .orElseThrow(() -> new LogException(
+                                LogException.Reason.UNAVAILABLE,
+                                "the brokers do not list the new topic \"%s\"".formatted(topic),
+                                null))
+                        .id());
     }
 
     public static CompletableFuture<Void> createCheckpointTopic(LogService log, Namespace namespace, int dataflowId) {

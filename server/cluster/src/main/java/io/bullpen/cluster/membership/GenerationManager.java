@@ -33,8 +33,7 @@ import org.slf4j.LoggerFactory;
  * GenerationPreparer} fences its predecessor, and a second transaction activates it. A takeover does the same for a
  * standby, whose tasks already run.
  *
- * <p>Dataflows change independently, and other transactions go on during a preparation. That is needed for progress: the
- * open transaction of one failed dataflow blocks the position topic, and so every preparation, until it is fenced.
+ * <p>Dataflows change independently, and other transactions go on during a preparation.
  */
 public final class GenerationManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(GenerationManager.class);

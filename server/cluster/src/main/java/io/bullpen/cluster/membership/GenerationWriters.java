@@ -19,8 +19,10 @@ import java.util.stream.Stream;
 public record GenerationWriters(LogService log, Namespace namespace) {
     /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
     CompletableFuture<FencingResult> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
-        Stream<String> sharedTopics = Stream.concat(
-                        Stream.of(namespace.getPositionPartition(), namespace.getErrorPartition()),
+        LogPartition positions = namespace.getPositionPartition(
+                dataflow.id(), dataflow.proposeGeneration().recovery());
+        Stream<String> systemTopics = Stream.concat(
+                        Stream.of(positions, namespace.getSharedPositionPartition(), namespace.getErrorPartition()),
                         dataflow.listTables().stream()
                                 .flatMap(table -> Stream.of(
                                         namespace.getLatePartition(table), namespace.getRejectedPartition(table))))
@@ -28,7 +30,7 @@ public record GenerationWriters(LogService log, Namespace namespace) {
         Stream<String> resultTopics =
                 catalog.listQueries(dataflow.id()).stream().map(QueryEntry::topic);
         List<String> topics = Stream.of(
-                        sharedTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
+                        systemTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
                 .flatMap(Function.identity())
                 .distinct()
                 .toList();
@@ -39,10 +41,8 @@ public record GenerationWriters(LogService log, Namespace namespace) {
     }
 
     /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */
-    public CompletableFuture<Void> awaitCommits(Catalog catalog) {
-        return log.awaitCommits(catalog.dataflows().values().stream()
-                .flatMap(dataflow -> listWriterIds(dataflow).stream())
-                .toList());
+    public CompletableFuture<Void> awaitCommits(DataflowEntry dataflow) {
+        return log.awaitCommits(listWriterIds(dataflow));
     }
 
     List<String> listWriterIds(DataflowEntry dataflow) {

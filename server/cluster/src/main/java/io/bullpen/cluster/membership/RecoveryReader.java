@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Prepares generations from the position topic. */
+/** Prepares generations from the position topics. */
 public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator isolator, Scope term)
         implements GenerationPreparer {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryReader.class);
@@ -40,8 +40,13 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
                             LOGGER.info("Fenced the writers of dataflow {}", dataflow.id());
                             return fencing;
                         });
+        String knownTopicId = next.recovery().positionTopicId();
+        CompletableFuture<String> topicId = knownTopicId == null
+                ? SystemTopics.createPositionTopic(log, namespace, dataflow.id())
+                : CompletableFuture.completedFuture(knownTopicId);
         return fenced.thenCompose(fencing -> PositionLog.readRecovery(
                         log, namespace, dataflow.id(), next, catalog.listQueries(dataflow.id()))
+                .thenCombine(topicId, Generation.Recovery::withPositionTopicId)
                 .thenCompose(recovery -> isolator.prepareIsolation(
                                 catalog, dataflow.id(), recovery, addTopicFailures(failures, dataflow, fencing))
                         .thenApply(queryChanges -> new Preparation(
@@ -73,7 +78,7 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
                 .toList();
     }
 
-    /** A position record that cannot be read stops its dataflow, because every leader would fail on it again. */
+    /** A position record that is lost or cannot be read stops its dataflow, because every leader would fail on it again. */
     private static CompletableFuture<Preparation> stopIfUnreadable(int dataflowId, Generation next, Throwable failure) {
         if (!(failure instanceof QueryException)) {
             return CompletableFuture.failedFuture(failure);

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.WriterIdParser;
 import java.util.HashSet;
@@ -27,12 +28,12 @@ public final class StalledWriterFencer {
 
     private final ClusterControl control;
     private final LogService log;
-    private final String positionTopic;
+    private final Namespace namespace;
     private final Scope term;
     private final Set<List<String>> fencedWriterIds = new HashSet<>();
 
     public StalledWriterFencer(ClusterControl control, LogService log, Namespace namespace, Scope term) {
-        positionTopic = namespace.getPositionPartition().topic();
+        this.namespace = namespace;
         this.control = control;
         this.log = log;
         this.term = term;
@@ -59,9 +60,20 @@ public final class StalledWriterFencer {
 
     /** Fencing erases the record of an abort, so a later call would commit what hangs in a topic outside {@code topics}. */
     private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
+        // The position topic of a dataflow is deleted with it.
+        Stream<String> positionTopics = Stream.concat(
+                        control.getCatalog().dataflows().values().stream()
+                                .filter(dataflow ->
+                                        writerIds.getFirst().startsWith(namespace.getOutputWriterPrefix(dataflow.id())))
+                                .map(dataflow -> namespace.getPositionPartition(
+                                        dataflow.id(),
+                                        dataflow.proposeGeneration().recovery())),
+                        Stream.of(namespace.getSharedPositionPartition()))
+                .map(LogPartition::topic)
+                .distinct();
         return term.cancelOnClose(log.fenceWriters(
                         writerIds,
-                        Stream.concat(Stream.of(positionTopic), topics.stream()).toList(),
+                        Stream.concat(positionTopics, topics.stream()).toList(),
                         WriterIdParser.NONE))
                 .thenAcceptAsync(
                         result -> {

@@ -2,6 +2,7 @@ package io.bullpen.cluster.storage;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.catalog.QueryEntry;
@@ -9,17 +10,14 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.cluster.control.CatalogWriter;
 import io.bullpen.cluster.control.ClusterStatus;
-import io.bullpen.cluster.membership.GenerationWriters;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.checkpoint.BlobCalls;
 import io.bullpen.dataflow.checkpoint.CheckpointStorage;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.environment.log.RecordChunk;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -28,16 +26,11 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the position topic short, and deletes the checkpoints and saved state that nothing can read again. */
+/** Deletes the positions, checkpoints and saved state that nothing can read again. */
 public final class StorageCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageCollector.class);
     private static final int POLL_MILLIS = 1000;
     private static final int BLOB_POLL_MILLIS = 30_000;
-
-    /** The position topic is truncated when it spans this many offsets, plus the next constant for each key. */
-    private static final int MIN_OFFSET_COUNT = 500;
-
-    private static final int OFFSETS_PER_KEY = 50;
 
     private final CheckpointStorage storage;
     private final LogService log;
@@ -45,18 +38,13 @@ public final class StorageCollector {
     private final CatalogWriter writer;
     private final Supplier<ClusterStatus> status;
     private final Scope term;
+    private final PositionTruncator truncator;
 
     /** The dataflows and suspended queries that this leader has seen, and whose storage it has not deleted. */
     private final Set<Integer> knownIds = new TreeSet<>();
 
-    /**
-     * By dataflow ID, the last active generation before this term, until it runs or is replaced. Its transactional IDs may
-     * have expired, and then only its position records show a split transaction.
-     */
-    private final Map<Integer, Integer> inheritedGenerations = new HashMap<>();
-
-    /** Zero at first, so that a new leader deletes what its predecessor has left. */
-    private long maxOffsetCount;
+    /** The next ID of the catalog when the position topics were last listed. */
+    private int listedNextId = -1;
 
     public StorageCollector(
             NodeEnvironment environment, CatalogWriter writer, Supplier<ClusterStatus> status, Scope term) {
@@ -66,6 +54,7 @@ public final class StorageCollector {
         this.writer = writer;
         this.status = status;
         this.term = term;
+        truncator = new PositionTruncator(log, namespace, writer, status, term);
     }
 
     public void start() {
@@ -74,14 +63,12 @@ public final class StorageCollector {
             BlobCalls calls = new BlobCalls(storage.blobs(), term);
             term.repeatWithDelay(BLOB_POLL_MILLIS, () -> deleteUnusedBlobs(calls));
         }
-        for (DataflowEntry dataflow : writer.getCatalog().dataflows().values()) {
-            if (!dataflow.proposeGeneration().tasks().isEmpty()) {
-                inheritedGenerations.put(dataflow.id(), getLastActiveNumber(dataflow));
-            }
-        }
+        truncator.start();
         term.repeatWithDelay(
                 () -> log.getPollDelayMillis(POLL_MILLIS),
-                () -> log.listOffsets(namespace.getPositionPartition().topic())
+                () -> addStoredDataflows()
+                        .thenCompose(_ -> log.listOffsets(
+                                namespace.getSharedPositionPartition().topic()))
                         .thenComposeAsync(offsets -> collectStorage(offsets.getFirst()), term)
                         .whenComplete((_, failure) -> {
                             if (failure != null) {
@@ -90,23 +77,36 @@ public final class StorageCollector {
                         }));
     }
 
-    private CompletableFuture<Void> collectStorage(OffsetRange positionOffsets) {
+    /** Finds the dataflows that were removed under an earlier leader, or between two polls. */
+    private CompletableFuture<Void> addStoredDataflows() {
+        Catalog catalog = writer.getCatalog();
+        knownIds.addAll(listUsedIds(catalog));
+        if (catalog.nextId() == listedNextId) {
+            return CompletableFuture.allOf();
+        }
+        String prefix = namespace.getPositionTopicPrefix();
+        return log.listTopics(prefix)
+                .thenAcceptAsync(
+                        topics -> {
+                            topics.stream()
+                                    .map(topic -> topic.substring(prefix.length()))
+                                    .filter(suffix -> suffix.matches("\\d{1,9}"))
+                                    .forEach(suffix -> knownIds.add(Integer.valueOf(suffix)));
+                            listedNextId = catalog.nextId();
+                        },
+                        term);
+    }
+
+    private CompletableFuture<Void> collectStorage(OffsetRange sharedOffsets) {
         Catalog catalog = writer.getCatalog();
         Set<Integer> usedIds = listUsedIds(catalog);
         knownIds.addAll(usedIds);
-        inheritedGenerations.entrySet().removeIf(inherited -> {
-            DataflowEntry dataflow = catalog.dataflows().get(inherited.getKey());
-            return dataflow == null
-                    || getLastActiveNumber(dataflow) != inherited.getValue()
-                    || status.get().isRunning(dataflow);
-        });
-        if (!inheritedGenerations.isEmpty()) {
+        LogPartition shared = namespace.getSharedPositionPartition();
+        if (catalog.dataflows().values().stream().anyMatch(StorageCollector::hasWritersOfSharedTopic)
+                || (usedIds.containsAll(knownIds) && !truncator.isTruncationDue(shared, sharedOffsets))) {
             return CompletableFuture.allOf();
         }
-        if (usedIds.containsAll(knownIds) && positionOffsets.end() - positionOffsets.start() <= maxOffsetCount) {
-            return CompletableFuture.allOf();
-        }
-        return PositionSnapshot.readSnapshot(log, namespace)
+        return PositionSnapshot.readSnapshot(log, shared)
                 .thenComposeAsync(
                         snapshot -> {
                             Set<Integer> unusedIds = new TreeSet<>(knownIds);
@@ -114,7 +114,7 @@ public final class StorageCollector {
                             unusedIds.removeIf(id -> usedIds.contains(id) || id >= catalog.nextId());
                             // A query may have been suspended during the read.
                             unusedIds.removeAll(listUsedIds(writer.getCatalog()));
-                            unusedIds.removeIf(this::canBeSuspendedAgain);
+                            unusedIds.removeIf(id -> canBeSuspendedAgain(id) || truncator.isTruncating(id));
                             return deleteStorage(snapshot, unusedIds);
                         },
                         term);
@@ -140,8 +140,10 @@ public final class StorageCollector {
                                 term));
     }
 
-    private static int getLastActiveNumber(DataflowEntry dataflow) {
-        return dataflow.proposeGeneration().recovery().generationNumber();
+    /** Until a generation of formats 1 to 3 is fenced, only its position records may show a split transaction. */
+    private static boolean hasWritersOfSharedTopic(DataflowEntry dataflow) {
+        Generation next = dataflow.proposeGeneration();
+        return !next.tasks().isEmpty() && next.recovery().positionTopicId() == null;
     }
 
     private Set<Integer> listUsedIds(Catalog catalog) {
@@ -177,23 +179,22 @@ public final class StorageCollector {
                 && !entry.isFinishedAt(status.get().findCheckpoint(dataflow).timeNanos());
     }
 
-    /** The keys of the position topic show what an earlier leader has left, so they are deleted last. */
-    private CompletableFuture<Void> deleteStorage(PositionSnapshot snapshot, Set<Integer> unusedIds) {
-        RecordChunk copies = snapshot.encodeCopies(unusedIds);
-        return Futures.collectAll(unusedIds.stream()
-                        .flatMap(id -> Stream.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id)))
-                        .map(log::deleteTopic)
-                        .toList())
-                .thenCompose(_ -> new GenerationWriters(log, namespace).awaitCommits(writer.getCatalog()))
-                .thenComposeAsync(
-                        _ -> copies.records().length() == 0 ? CompletableFuture.allOf() : writer.commitChunk(copies),
-                        term)
-                .thenCompose(_ -> log.deleteRecords(copies.partition(), snapshot.getEndOffset()))
+    /** The position topics and the keys of the shared one show what an earlier leader has left, so they are deleted last. */
+    private CompletableFuture<Void> deleteStorage(PositionSnapshot shared, Set<Integer> unusedIds) {
+        return deleteTopics(unusedIds.stream()
+                        .flatMap(id -> Stream.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id))))
+                .thenCompose(_ -> deleteTopics(unusedIds.stream()
+                        .map(id -> namespace.getPositionPartition(id).topic())))
+                .thenComposeAsync(_ -> truncator.replaceRecords(shared, unusedIds), term)
                 .thenRunAsync(
                         () -> {
                             knownIds.removeAll(unusedIds);
-                            maxOffsetCount = MIN_OFFSET_COUNT + (long) OFFSETS_PER_KEY * snapshot.getKeyCount();
+                            unusedIds.forEach(truncator::forgetDataflow);
                         },
                         term);
+    }
+
+    private CompletableFuture<?> deleteTopics(Stream<String> topics) {
+        return Futures.collectAll(topics.map(log::deleteTopic).toList());
     }
 }

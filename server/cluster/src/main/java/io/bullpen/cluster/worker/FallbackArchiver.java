@@ -62,7 +62,7 @@ final class FallbackArchiver {
 
     private SourceArchiver startCopying(Scope term) {
         LOGGER.info("No coordinator renews its lease; archiving the source records that are about to expire");
-        var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), term);
+        var checkpoints = new CheckpointTracker(environment.log(), environment.namespace(), catalog, term);
         checkpoints.start();
         var archiver = new SourceArchiver(
                 SourceArchiver.Assignment.createForWorker(catalog, checkpoints), environment, term, copyThread);

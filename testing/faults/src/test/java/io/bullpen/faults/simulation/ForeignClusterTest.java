@@ -39,7 +39,7 @@ class ForeignClusterTest extends ClusterFixture {
         runFeed(2000);
         LogPartition catalog = Namespace.DEFAULT.getCatalogPartition();
         copiedLog.ensureTopic(catalog.topic(), 1);
-        copiedLog.ensureTopic(Namespace.DEFAULT.getPositionPartition().topic(), 1);
+        copiedLog.ensureTopic(Namespace.DEFAULT.getSharedPositionPartition().topic(), 1);
         // A coordinator that finds no lease at all would lead at once.
         LogPartition lease = Namespace.DEFAULT.getLeasePartition();
         copiedLog.ensureTopic(lease.topic(), 1);

@@ -123,7 +123,7 @@ class QueryFailureTest extends ClusterFixture {
     void keepsThePositionsThatNameAWriterUntilANewLeaderHasFencedIt() {
         DataflowEntry dataflow = getProgress("sums").progress().dataflow();
         int generation = dataflow.generation().number();
-        LogPartition positions = Namespace.DEFAULT.getPositionPartition();
+        LogPartition positions = Namespace.DEFAULT.getPositionPartition(dataflow.id());
         cluster.getProcess("worker").kill();
         cluster.getProcess("coordinator").kill();
         simulator.runFor(120_000);

@@ -7,7 +7,6 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
-import io.bullpen.catalog.PositionSnapshot;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
@@ -39,10 +38,9 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getCatalog().isActive(primaryId, 1)).isTrue();
         assertThat(log.listOffsets(Namespace.DEFAULT.getCheckpointTopic(catchUpId)))
                 .isEmpty();
-        assertThat(simulator
-                        .awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT))
-                        .listKeys())
-                .containsOnlyKeys(primaryId);
+        assertThat(simulator.awaitResult(client.listTopics(Namespace.DEFAULT.getPositionTopicPrefix())))
+                .containsExactly(
+                        Namespace.DEFAULT.getPositionPartition(primaryId).topic());
         assertOutputEqualsReference();
     }
 

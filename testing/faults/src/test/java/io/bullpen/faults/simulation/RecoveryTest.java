@@ -109,6 +109,23 @@ class RecoveryTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    /** The writer is not fenced, so the simulated log aborts its transaction after 15 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void recoversDuringAnOpenTransactionOfAnotherDataflow(int blockedId) {
+        String query =
+                getCatalog().listQueries(6 - blockedId).getFirst().query().name();
+        int generation = getGenerationNumber(query);
+        log.openTransaction("slow writer", Namespace.DEFAULT.getPositionPartition(blockedId));
+        cluster.getProcess("worker").kill();
+        runFeed(5000);
+
+        assertThat(getGenerationNumber(query)).isGreaterThan(generation);
+        assertOutputIsCurrent(query);
+        runFeed(15_000);
+        assertOutputEqualsReference();
+    }
+
     private void pauseWorkerInTransaction(DataflowEntry dataflow) {
         cluster.getProcess("second").pause(60_000);
         int task = dataflow.generation().tasks().stream()
@@ -118,7 +135,7 @@ class RecoveryTest extends ClusterFixture {
         log.openTransaction(
                 Namespace.DEFAULT.getOutputWriterId(
                         dataflow.id(), dataflow.generation().number(), task),
-                Namespace.DEFAULT.getPositionPartition());
+                Namespace.DEFAULT.getPositionPartition(dataflow.id()));
     }
 
     private Coordinator getLeader() {

@@ -226,7 +226,7 @@ final class ReleaseRecorder {
         Set<String> names = new TreeSet<>();
         Stream.of(
                         namespace.getCatalogPartition(),
-                        namespace.getPositionPartition(),
+                        namespace.getSharedPositionPartition(),
                         namespace.getLeasePartition(),
                         namespace.getErrorPartition())
                 .forEach(partition -> names.add(partition.topic()));
@@ -238,7 +238,10 @@ final class ReleaseRecorder {
         }
         catalog.queries().values().forEach(query -> names.add(query.topic()));
         IntStream.range(0, catalog.nextId())
-                .forEach(id -> names.addAll(List.of(namespace.getCheckpointTopic(id), namespace.getArchiveTopic(id))));
+                .forEach(id -> names.addAll(List.of(
+                        namespace.getPositionPartition(id).topic(),
+                        namespace.getCheckpointTopic(id),
+                        namespace.getArchiveTopic(id))));
         Map<LogPartition, Long> replayOffsets = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             boolean suspended =

@@ -43,6 +43,25 @@ class StandbyTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void takesOverDuringAnOpenTransactionOfAnotherDataflow() {
+        execute("""
+                CREATE TABLE other (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
+                WITH ('topic' = 'events', 'format' = 'json')""");
+        execute("CREATE QUERY names AS SELECT name FROM other");
+        runFeed(5000);
+        log.openTransaction(
+                "slow writer",
+                Namespace.DEFAULT.getPositionPartition(
+                        getProgress("names").entry().dataflowId()));
+
+        cluster.getProcess("worker").kill();
+
+        assertThat(measureLongestGapMillis(3000)).isLessThanOrEqualTo(1000);
+        runFeed(20_000);
+        assertOutputEqualsReference();
+    }
+
     /** A cluster without a leader keeps sending to the address of its standby, which this cluster's standby has taken. */
     @Test
     void ignoresTheStepsOfAnotherCluster() {

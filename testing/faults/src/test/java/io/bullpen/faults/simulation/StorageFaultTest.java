@@ -3,7 +3,6 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -31,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StorageFaultTest extends ClusterFixture {
     private static final int DATAFLOW_ID = 2;
     private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
+    private static final LogPartition POSITIONS = Namespace.DEFAULT.getPositionPartition(DATAFLOW_ID);
 
     /** A record that this release must refuse. */
     enum Damage {
@@ -142,22 +142,45 @@ class StorageFaultTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
-    @Test
-    void doesNotRecreateADeletedPositionTopic() {
-        String topic = Namespace.DEFAULT.getPositionPartition().topic();
+    /** The new leader must neither create the topic again, nor hide the loss by its copies. */
+    @ParameterizedTest
+    @CsvSource({"deleted, has been deleted", "recreated, has been deleted", "emptied, has lost its records"})
+    void failsWhenThePositionsAreLost(String loss, String expectedText) {
         cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        log.deleteTopic(topic);
-        cluster.listNodes().forEach(cluster::restartNode);
+        simulator.runFor(20_000);
+        switch (loss) {
+            case "emptied" -> log.expireRecords(POSITIONS.topic());
+            default -> log.deleteTopic(POSITIONS.topic());
+        }
+        if (loss.equals("recreated")) {
+            log.ensureTopic(POSITIONS.topic(), 1);
+        }
+        cluster.restartNode("coordinator");
         simulator.runFor(30_000);
 
-        assertThat(log.listOffsets(topic)).isEmpty();
-        assertThat(simulator
-                        .awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))
-                        .dataflows()
-                        .get(DATAFLOW_ID)
-                        .generation()
-                        .active())
-                .isFalse();
+        assertThat(log.listOffsets(POSITIONS.topic()).isEmpty()).isEqualTo(loss.equals("deleted"));
+        assertRecoveryFails(POSITIONS.topic(), expectedText);
+    }
+
+    @Test
+    void failsAtTheNextRecoveryWhenPositionsAreLostWhileItRuns() {
+        log.expireRecords(POSITIONS.topic());
+        runFeed(80_000);
+        cluster.getProcess("worker").kill();
+
+        assertRecoveryFails(POSITIONS.topic(), "has lost its records");
+    }
+
+    @Test
+    void deletesThePositionTopicThatAnEarlierLeaderHasLeft() {
+        execute("DROP QUERY totals");
+        cluster.getProcess("coordinator").kill();
+        assertThat(log.listOffsets(POSITIONS.topic())).isNotEmpty();
+
+        cluster.restartNode("coordinator");
+        simulator.runFor(30_000);
+
+        assertThat(log.listOffsets(POSITIONS.topic())).isEmpty();
     }
 
     @Test
@@ -172,7 +195,7 @@ class StorageFaultTest extends ClusterFixture {
     @EnumSource
     void refusesAnUnreadablePosition(Damage damage) {
         cluster.getProcess("worker").kill();
-        damage.appendRecord(log, Namespace.DEFAULT.getPositionPartition(), DATAFLOW_ID + "/0");
+        damage.appendRecord(log, POSITIONS, DATAFLOW_ID + "/0");
 
         assertRecoveryFails("position record", damage.expectedText);
     }
@@ -212,20 +235,18 @@ class StorageFaultTest extends ClusterFixture {
 
         assertThat(countRecords(CHECKPOINT_TOPIC)).isBetween(2, stateFileCount + 2);
         assertThat(simulator
-                        .awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT))
+                        .awaitResult(PositionSnapshot.readSnapshot(client, POSITIONS))
                         .listKeys())
                 .isEqualTo(Map.of(DATAFLOW_ID, List.of("2/0", "2/1", "2/checkpoint")));
-        OffsetRange positions = simulator
-                .awaitResult(client.listOffsets(
-                        Namespace.DEFAULT.getPositionPartition().topic()))
-                .getFirst();
+        OffsetRange positions =
+                simulator.awaitResult(client.listOffsets(POSITIONS.topic())).getFirst();
         assertThat(positions.start()).isGreaterThan(500);
         assertThat(positions.end() - positions.start()).isLessThan(700);
     }
 
     @Test
     void prefersAPositionToALaterCopyOfAnOlderOne() {
-        PositionSnapshot outdated = simulator.awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT));
+        PositionSnapshot outdated = simulator.awaitResult(PositionSnapshot.readSnapshot(client, POSITIONS));
         runFeed(2000);
         cluster.getProcess("worker").kill();
         simulator.awaitResult(client.openWriter("test")
@@ -239,10 +260,10 @@ class StorageFaultTest extends ClusterFixture {
     @Test
     void recoversFromCopiedPositions() {
         cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        PositionSnapshot snapshot = simulator.awaitResult(PositionSnapshot.readSnapshot(client, Namespace.DEFAULT));
+        PositionSnapshot snapshot = simulator.awaitResult(PositionSnapshot.readSnapshot(client, POSITIONS));
         simulator.awaitResult(client.openWriter("test")
                 .thenCompose(writer -> writer.commit(List.of(snapshot.encodeCopies(Set.of())))));
-        simulator.awaitResult(client.deleteRecords(Namespace.DEFAULT.getPositionPartition(), snapshot.getEndOffset()));
+        simulator.awaitResult(client.deleteRecords(POSITIONS, snapshot.getEndOffset()));
         cluster.listNodes().forEach(cluster::restartNode);
         runFeed(10_000);
 

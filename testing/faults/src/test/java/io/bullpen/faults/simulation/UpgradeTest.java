@@ -141,11 +141,29 @@ class UpgradeTest extends ClusterFixture {
             assertPreserved(
                     value, MAPPER.readTree(value).has("changes") ? CatalogLog.Transaction.class : Catalog.class);
         }
-        for (byte[] value : readValues(Namespace.DEFAULT.getPositionPartition(), StoredFormat.POSITION)) {
+        for (byte[] value : readValues(Namespace.DEFAULT.getSharedPositionPartition(), StoredFormat.POSITION)) {
             try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(value))) {
                 assertPreserved(json.readAllBytes(), PositionLog.Progress.class);
             }
         }
+    }
+
+    @Test
+    void doesNotRecreateTheDeletedPositionTopicOfARelease() throws IOException {
+        restoreFixture("2c594c4d/aggregates");
+        String topic = Namespace.DEFAULT.getSharedPositionPartition().topic();
+        log.deleteTopic(topic);
+        cluster.startCoordinator("coordinator");
+        cluster.startWorker("worker", 2);
+        simulator.runFor(30_000);
+
+        assertThat(log.listOffsets(topic)).isEmpty();
+        assertThat(simulator
+                        .awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT))
+                        .dataflows()
+                        .values())
+                .isNotEmpty()
+                .noneMatch(dataflow -> dataflow.generation().active());
     }
 
     @Test
