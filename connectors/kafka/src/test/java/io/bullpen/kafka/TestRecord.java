@@ -6,16 +6,11 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.kafka.batch.OutgoingBatch;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Everything that a reader exposes about a record. */
 record TestRecord(long offset, long timestampMillis, String key, String value, String header) {
@@ -45,15 +40,6 @@ record TestRecord(long offset, long timestampMillis, String key, String value, S
         ByteWriter records = new ByteWriter();
         values.forEach(value -> EncodedRecords.appendRecord(records, null, encodeText(value)));
         return new RecordChunk(partition, records.toSlice());
-    }
-
-    /** Returns one uncompressed batch of records with null keys. */
-    static OutgoingBatch encodeBatch(List<String> values) {
-        SimpleRecord[] records = values.stream()
-                .map(value -> new SimpleRecord(System.currentTimeMillis(), value.getBytes(StandardCharsets.UTF_8)))
-                .toArray(SimpleRecord[]::new);
-        return OutgoingBatch.copyOf(
-                MemoryRecords.withRecords(Compression.NONE, records).firstBatch());
     }
 
     static ByteSlice encodeText(String text) {
