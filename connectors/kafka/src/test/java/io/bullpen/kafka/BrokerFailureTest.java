@@ -122,6 +122,10 @@ class BrokerFailureTest {
             List<LogPartition> committed = cluster.createPartitions("committed", 3);
             List<LogPartition> appended = cluster.createPartitions("appended", 3);
             LogWriter writer = cluster.log.openWriter("moving").join();
+            List<LogPartition> alternated = cluster.createPartitions("alternated", 3);
+            List<LogWriter> turns = Stream.of("turn", "turn.1")
+                    .map(id -> cluster.log.openWriter(id).join())
+                    .toList();
             LogAppender appender = cluster.log.openAppender().join();
             LogReader reader = cluster.log.openReader();
             var restarts = CompletableFuture.runAsync(() -> {
@@ -137,7 +141,9 @@ class BrokerFailureTest {
                 List<String> values = List.of("a" + expected.size(), "b" + expected.size());
                 expected.addAll(values);
                 var append = appender.append(encodeForEach(appended, values));
+                var turn = turns.get(expected.size() / values.size() % 2).commit(encodeForEach(alternated, values));
                 writer.commit(encodeForEach(committed, values)).join();
+                turn.join();
                 append.join();
                 readCount += countNewRecords(reader, committed, offsets);
             }
@@ -146,7 +152,8 @@ class BrokerFailureTest {
                 readCount += countNewRecords(reader, committed, offsets);
             }
             assertThat(readCount).isPositive().isEqualTo(3 * expected.size());
-            Stream.concat(committed.stream(), appended.stream())
+            Stream.of(committed, alternated, appended)
+                    .flatMap(List::stream)
                     .forEach(partition ->
                             assertThat(cluster.readValues(partition)).isEqualTo(expected));
         }

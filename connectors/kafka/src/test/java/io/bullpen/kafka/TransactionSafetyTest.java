@@ -192,6 +192,38 @@ class TransactionSafetyTest {
         assertThat(cluster.readValues(partitions.getLast())).containsExactly("second", "third", "other");
     }
 
+    @Test
+    void completesASplitTransactionOfWritersThatTakeTurns() {
+        LogWriter other = cluster.log.openWriter(name + ".1").join();
+        other.commit(encodeForEach("a")).join();
+        commitValue("b");
+        other.commit(encodeForEach("c")).join();
+        splitTransaction(partitions.getLast());
+        cluster.stopBroker(0);
+        cluster.startBroker(0);
+
+        cluster.log.fenceWriters(List.of(name, name + ".1"), List.of(name)).join();
+
+        assertFails(other.commit(encodeForEach("stale")), Reason.FENCED, name);
+        assertValues("a", "b", "c", "second", "third");
+    }
+
+    @Test
+    void writesAnOmittedMarkerThatPrecedesTheCommitOfAnotherWriter() {
+        writeChunks(List.of(encodeValues(partitions.getFirst(), List.of("first"))));
+        writeWithoutMarker(partitions.getLast(), "first");
+        commitAndAwaitMarkers();
+        cluster.log
+                .openWriter(name + ".1")
+                .join()
+                .commit(encodeForEach("second"))
+                .join();
+
+        cluster.log.fenceWriters(List.of(name, name + ".1"), List.of(name)).join();
+
+        assertValues("first", "second");
+    }
+
     /** A session allocates the memory of a response after the broker has answered, and before the next request. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5, 6})

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.environment.log.LogPartition;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The names of the topics and transactional IDs of one Bullpen cluster. */
@@ -98,6 +99,12 @@ public record Namespace(String prefix) {
 
     public String getOutputWriterId(int dataflowId, int generation, int task) {
         return getOutputWriterPrefix(dataflowId) + generation + "." + task;
+    }
+
+    /** Returns the IDs under which a task commits its output in turn. Formats 1 to 3 used only the first. */
+    public List<String> listOutputWriterIds(int dataflowId, int generation, int task) {
+        String firstId = getOutputWriterId(dataflowId, generation, task);
+        return List.of(firstId, firstId + ".1");
     }
 
     public String getOutputWriterPrefix(int dataflowId) {

@@ -50,6 +50,7 @@ public final class PositionLog {
      *
      * @param readPositions how far {@code task} has read each of its source partitions
      * @param rowCounts the records that {@code task} has committed in this generation
+     * @param writerIndex which of {@link Namespace#listOutputWriterIds} wrote this record
      */
     @Stored("WriterProgress")
     public record WriterProgress(
@@ -60,7 +61,10 @@ public final class PositionLog {
             @Stored("readPositions") Map<Integer, ReadPosition> readPositions,
 
             @Stored(value = "rowCounts", defaultJson = RowCounts.ZERO_JSON)
-            RowCounts rowCounts)
+            RowCounts rowCounts,
+
+            @Stored(value = "writerIndex", defaultJson = "0")
+            int writerIndex)
             implements Progress {}
 
     /** The dataflow's last complete checkpoint. */
@@ -122,7 +126,9 @@ public final class PositionLog {
             ByteWriter payload = new ByteWriter();
             StoredFormat.POSITION.decodeValue(/* offset= */ -1, value, payload);
             return JSON.decodeValue(decompressValue(payload.toSlice()), Progress.class) instanceof WriterProgress writer
-                    ? Optional.of(namespace.getOutputWriterId(dataflowId, writer.generation(), writer.task()))
+                    ? Optional.of(namespace
+                            .listOutputWriterIds(dataflowId, writer.generation(), writer.task())
+                            .get(writer.writerIndex()))
                     : Optional.empty();
         } catch (QueryException _) {
             // readRecovery reports an unreadable record if it needs that one.

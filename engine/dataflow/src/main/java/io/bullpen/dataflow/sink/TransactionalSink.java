@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits whole steps and side outputs, each time together with the position that they reach. What arrives until the
  * next commit is due forms one transaction.
+ *
+ * <p>The writers take turns, because a transactional ID can begin no transaction until the markers and the end of its last one
+ * are replicated. A transaction begins only after the previous commit is acknowledged, so the records keep their order, and
+ * only the last transaction can have an unknown outcome.
  */
 public final class TransactionalSink implements TaskSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
@@ -41,7 +45,7 @@ public final class TransactionalSink implements TaskSink {
     private final Scope scope;
     private final long maxPendingBytes;
     private final Map<TaskMetric, Long> metrics = new EnumMap<>(TaskMetric.class);
-    private final LogWriter writer;
+    private final List<LogWriter> writers;
     private final CommitSchedule schedule;
     private final Runnable commitListener;
     private final Map<Integer, String> topicsByQuery = new HashMap<>();
@@ -53,6 +57,7 @@ public final class TransactionalSink implements TaskSink {
     private Position position;
     private Position committedPosition;
     private long uncommittedBytes;
+    private int writerIndex;
     private boolean committing;
     private long commitStartMillis;
 
@@ -78,7 +83,7 @@ public final class TransactionalSink implements TaskSink {
             TaskId id,
             Namespace namespace,
             Scope scope,
-            LogWriter writer,
+            List<LogWriter> writers,
             Position start,
             long maxPendingBytes,
             CommitSchedule schedule,
@@ -87,7 +92,7 @@ public final class TransactionalSink implements TaskSink {
         this.namespace = namespace;
         this.scope = scope;
         this.maxPendingBytes = maxPendingBytes;
-        this.writer = writer;
+        this.writers = List.copyOf(writers);
         this.schedule = schedule;
         this.commitListener = commitListener;
         counter = new OutputCounter(scope);
@@ -165,12 +170,13 @@ public final class TransactionalSink implements TaskSink {
         }
         RowCounts rowCounts = counter.copyCounts();
         PositionLog.Progress progress = new PositionLog.WriterProgress(
-                id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts);
+                id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts, writerIndex);
         RecordChunk progressChunk = PositionLog.encodeProgress(namespace, id.dataflowId(), progress);
         committing = true;
         commitStartMillis = scope.getElapsedMillis();
         scope.whenDone(writeChunks(transaction.chunks, progressChunk), _ -> {
             committing = false;
+            writerIndex = (writerIndex + 1) % writers.size();
             committedRowCounts = rowCounts;
             addToMetric(TaskMetric.COMMITS, 1);
             long durationMillis = scope.getElapsedMillis() - commitStartMillis;
@@ -252,7 +258,7 @@ public final class TransactionalSink implements TaskSink {
         if (commits) {
             part.add(progress);
         }
-        LogWriter.Write write = writer.startWrite(part, commits);
+        LogWriter.Write write = writers.get(writerIndex).startWrite(part, commits);
         scope.whenDone(write.copied(), _ -> pages.forEach(Page::release));
         return commits ? write.written() : write.written().thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
     }

@@ -77,7 +77,7 @@ final class RunningTask {
             Scope scope,
             PageStore pages,
             Catalog catalog,
-            LogWriter outputWriter,
+            List<LogWriter> outputWriters,
             CheckpointStore store) {
         this.task = task;
         this.scope = scope;
@@ -91,7 +91,7 @@ final class RunningTask {
                 task.id(),
                 host.getNamespace(),
                 scope,
-                outputWriter,
+                outputWriters,
                 start,
                 2 * settings.maxStepBytes(),
                 new CommitSchedule(settings.latencyTargetMillis(), stepIntervalMillis),

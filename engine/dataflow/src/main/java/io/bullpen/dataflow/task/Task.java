@@ -14,6 +14,7 @@ import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
@@ -59,12 +60,14 @@ public final class Task {
     public void start(Catalog catalog) {
         TaskId id = assignment.id();
         Namespace namespace = host.getNamespace();
-        CompletableFuture<LogWriter> outputWriter =
-                openWriter(namespace.getOutputWriterId(id.dataflowId(), id.generation(), id.index()));
+        CompletableFuture<List<LogWriter>> outputWriters =
+                Futures.collectAll(namespace.listOutputWriterIds(id.dataflowId(), id.generation(), id.index()).stream()
+                        .map(this::openWriter)
+                        .toList());
         CompletableFuture<LogWriter> stateWriter =
                 openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), id.index()));
         scope.whenDone(
-                CompletableFuture.allOf(outputWriter, stateWriter).thenCompose(_ -> host.readLatestCatalog()),
+                CompletableFuture.allOf(outputWriters, stateWriter).thenCompose(_ -> host.readLatestCatalog()),
                 latest -> {
                     if (!latest.hasCopy(id.dataflowId(), id.generation())) {
                         scope.close();
@@ -75,7 +78,7 @@ public final class Task {
                             store.readOverlappingFiles(id.dataflowId(), assignment.getCheckpoint()),
                             files -> run(
                                     new RunningTask(
-                                            assignment, host, scope, pages, catalog, outputWriter.join(), store),
+                                            assignment, host, scope, pages, catalog, outputWriters.join(), store),
                                     catalog,
                                     files));
                 });

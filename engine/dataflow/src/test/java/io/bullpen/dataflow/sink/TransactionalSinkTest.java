@@ -32,9 +32,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionalSinkTest {
     private static final Namespace NAMESPACE = Namespace.DEFAULT;
+    private static final List<String> WRITER_IDS = NAMESPACE.listOutputWriterIds(1, 1, 0);
     private static final int MAX_PENDING_BYTES = 100;
 
     private final Simulator simulator = new Simulator(1);
@@ -63,6 +66,33 @@ class TransactionalSinkTest {
         assertThat(readRecovery().sideOutputOffsets()).isEqualTo(Map.of(0, 8L));
         assertThat(readRecovery().readPositions()).isEqualTo(Map.of(0, new ReadPosition(9, 2)));
         assertThat(countRecords(latePartition)).isOne();
+    }
+
+    /** The repair of an expired ID depends on the writer that each position names. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void usesItsWritersInTurnAndStopsAtAFencedOne(int fencedIndex) {
+        for (int step = 1; step <= 6; step++) {
+            if (step == 3) {
+                simulator.awaitResult(client.fenceWriters(List.of(WRITER_IDS.get(fencedIndex)), List.of()));
+            }
+            addLateRecord(step);
+            var _ = flushStep(step);
+            simulator.runFor(1000);
+        }
+
+        List<String> namedIds = new ArrayList<>();
+        simulator.awaitResult(PartitionScanner.scanAll(
+                client,
+                Runnable::run,
+                NAMESPACE.getPositionPartition(1),
+                record -> PositionLog.parseWriterId(NAMESPACE, 1, record.getKey(), record.getValue())
+                        .ifPresent(namedIds::add)));
+        assertThat(namedIds)
+                .isEqualTo(List.of(WRITER_IDS.getFirst(), WRITER_IDS.getLast(), WRITER_IDS.getFirst())
+                        .subList(0, 2 + fencedIndex));
+        assertThat(countRecords(latePartition)).isEqualTo(2 + fencedIndex);
+        assertThat(failures).hasSize(1);
     }
 
     @Test
@@ -190,7 +220,9 @@ class TransactionalSinkTest {
                 new TaskId(1, 1, 0),
                 NAMESPACE,
                 new Scope(process.createThread(), failures::add),
-                simulator.awaitResult(client.openWriter("writer")),
+                WRITER_IDS.stream()
+                        .map(id -> simulator.awaitResult(client.openWriter(id)))
+                        .toList(),
                 Position.atTime(0),
                 maxPendingBytes,
                 new CommitSchedule(latencyTargetMillis, latencyTargetMillis / 10),

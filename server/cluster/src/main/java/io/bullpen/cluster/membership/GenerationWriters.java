@@ -50,7 +50,7 @@ public record GenerationWriters(LogService log, Namespace namespace) {
         int lastActive = next.recovery().generationNumber();
         List<String> ids = new ArrayList<>();
         for (int task = 0; task < next.tasks().size(); task++) {
-            ids.add(namespace.getOutputWriterId(dataflow.id(), lastActive, task));
+            ids.addAll(namespace.listOutputWriterIds(dataflow.id(), lastActive, task));
             ids.add(namespace.getStateWriterId(dataflow.id(), lastActive, task));
         }
         return ids;
