@@ -68,6 +68,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Quotas and size limits](kafka-quotas.md)
 - [Brokers with a low transaction timeout, or tiered storage](broker-limits.md)
 - [The cost of a commit](commit-cost.md)
+- [Output without transactions](idempotent-appends.md)
 - [Stalls on four cores, and compression of the output](output-compression.md)
 - [Record codecs](record-codecs.md)
 - [CPU time between Kafka's bytes and columns](record-path-speed.md)

@@ -132,3 +132,53 @@ At 2M events/s with both, one broker's profile had 0.27 cores for sockets, 0.20 
 ### Fewer partitions per commit
 
 Not changed. The 300 queries have about 360 result partitions, a commit touches only those that have rows, and each query needs a topic of its own. At most a sixth could go.
+
+## Overlapping the writes
+
+A transaction is five replicated writes: its partitions, its records, the decision, the markers and its end. A writer learns of the commit after the
+third, and selects the rows of the next transaction then. But the coordinator refuses that transaction until the fifth. So when commits follow each
+other directly, a row waits up to five writes for its selection, and then six more until it is readable.
+
+`CommitLatencyBenchmark` (commit 98683b09, removed by 61edb4b8) timed each remedy alone, from the end of a step until a stock `read_committed` consumer
+had its rows. Six writers had 30 partitions each and steps of 100 ms. Half of the partitions had a row in each step, and the others in a tenth.
+Three bundled brokers ran in the same process, with logs in memory, on 8 reserved vCPUs of a shared Intel machine. A proxy delayed what one broker
+sent to clients and to the other brokers by 50 ms. The designs ran in turn, for 6 s each, three times. The figures are the median and the p99 in ms.
+
+| design | slow broker, commits at least 200 ms apart | no delay, 400 ms apart |
+| --- | --- | --- |
+| One transactional ID | 993, 985, 981; 1,360, 1,383, 1,351 | 230 to 233; 380 to 383 |
+| Append each step's rows as they arrive | 977, 1,000, 982; 1,337, 1,390, 1,357 | 203 to 208; 401 to 403 |
+| Begin the transaction early, and select its rows afterwards | 788, 753, 769; 1,275, 1,167, 1,205 | 232 to 236; 392 to 394 |
+| **Two IDs in turn** (222569a2, kept) | **646, 629, 630; 960, 930, 921** | 232 to 233; 379 to 384 |
+| Two IDs, and begin early | 620, 631, 639; 973, 983, 978 | 230 to 235; 394 to 399 |
+| [No transactions](idempotent-appends.md), which is not exactly once | 179, 180, 181; 294, 295, 295 | 203; 319 |
+
+- Appending early gains nothing beside a slow broker, because no commit waits for its interval there. It would also hold transactions open for longer.
+- Beginning early was expected to save three writes of latency. But a sparse partition nearly always gets its first row meanwhile, which takes one more write.
+- Without a slow broker, the commit interval is nearly all of the wait, and no design changes the p99 by much. **So the share of "waiting for the commit"
+  on one machine is a matter of `CommitSchedule` and the brokers' CPU time, not of the protocol.** These batches are tiny, so that says nothing about large ones.
+
+The whole engine ran against the same brokers: `bullpen bench --kafka ... --rate 50000 --duration 35s --warm-up 15s --workers 1 --threads 4`, with the 300 standard
+queries and the 50 ms. The builds differed only in whether the sink changes its ID, and ran alternately on those 8 vCPUs, while other jobs loaded the
+rest of the machine. All output equals the reference.
+
+| ms | one ID | two IDs |
+| --- | --- | --- |
+| commit latency, median | 1,530, 1,552, 1,522 | 1,159, 1,134, 1,145 |
+| p99 | 2,019, 1,997, 1,988 | 1,541, 1,557, 1,571 |
+| worst query's p99 | 2,185, 2,161, 2,197 | 1,762, 1,748, **2,145** |
+| announced until committed, median | 1,233, 1,201, 1,201 | 781, 760, 733 |
+| floor of the stock clients, median | 684, 722, 851 | 746, 712, 787 |
+
+So the 2 s with a slow broker are **not reached in the worst run**, whose outlier was not examined. The whole engine was not compared without a delay, or at 2M events/s.
+
+Two IDs need no change to the fencing or the repair. A transaction begins only after its predecessor's decision is replicated, so at most one has an
+unknown outcome or is split, and it is the last in each partition. Each position record names its ID, for the repair after that has expired. The price is
+a third Kafka session per task, and a third ID to fence. An omitted marker is repeated one commit later than before.
+
+What remains beside a slow broker:
+
+- A step takes 290 ms from being due to its announcement. That was not examined; the sampling of the source's end offsets is the first suspect.
+- The next ID could add its partitions while the current one writes its records, which would shorten the cycle from three writes to two. That needs
+  the partitions in advance, so it must add all that the task writes, and pay for a marker in each.
+- One writer per worker would share the sessions, and divide the transactions by the number of threads.
