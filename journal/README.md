@@ -10,6 +10,8 @@ One file per design decision, with the options, their measurements and the wrong
 - [The operator graph and plan changes](operator-graph.md)
 - [CPU time of the operator graph](operator-speed.md)
 - [Encoding and merging rows between tasks](exchange.md)
+- [Packed rows, tiles, and one row order per key set](tiles.md)
+- [A pool of work items, and the task as a whole worker](work-items.md)
 - [Two hops over a grid, in place of a link per pair](shuffle.md)
 - [Fewer rounds and cheaper split keys](rounds.md)
 - [Hot keys](hot-keys.md)

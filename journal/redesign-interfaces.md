@@ -15,7 +15,7 @@ converted with the tests passing. It is a plan: [the architecture page](../docs/
 | shard | a contiguous range of key groups | state, state files, placement, replication and failover |
 | task | one worker's part of one dataflow | messages, progress, commits |
 | work item | a group of operators on one shard's rows of one stage and step | scheduling on the worker's thread pool |
-| tile | about 2,048 rows, adjacent by key and in event order within a key | execution |
+| tile | up to 8,192 rows, adjacent by key and in event order within a key | execution |
 | page | a fixed-size block, [on the heap for now](state-store.md#where-pages-live), with the same bytes in storage | memory accounting, eviction and upload |
 
 ## Boundaries
@@ -26,7 +26,7 @@ That one change gives one message per pair of workers, one report and one writer
 - A task's `Scheduler` runs only the protocol. Decoding, stages, encoding and compression are work items on the worker's pool, which is an
   interface of `core/environment`. The simulation runs work items one at a time, in a seeded order.
 - A stage is asynchronous: it takes a step and its input, and completes with its messages and encoded output.
-- Rows between shards of one task are row indexes into an immutable batch. Only rows for another task are encoded.
+- Rows between shards of one task pass by reference, as packed words. Row indexes into one batch [lost](tiles.md#the-exchange). Only rows for another task are encoded.
 - A message bundles chunks. A chunk is identified by plan version, step, exchange, sending shard or source partition, and receiving shard.
   It carries its own strings, and its rows do not depend on a clock, a queue or free memory.
 

@@ -10,7 +10,7 @@ and each encoded, decoded and sorted its rows column by column. Vector kernels f
 
 `bench-graph --tasks 4`, 3 to 5 s of warm-up and 3 or 4 s measured, without checkpoints, in CPU ns per event. Unless a table says otherwise, the 32-vCPU Emerald Rapids VM was shared and fully loaded.
 The same build then varied by 10% between minutes. So the variants in one row ran at the same time, and exchanged their cores every 0.4 s. **Compare only within a row.** Each cell is one run, and
-differences under 3% are noise. All checksums were equal. The kernels of windows and frames changed between the rows.
+differences under 3% are noise. The checksums of all runs that ended were equal within each row. The kernels of windows and frames changed between the rows.
 
 ## The exchange
 
@@ -38,30 +38,36 @@ A harness with only the exchanges of the mix (three channels, four orders, ten c
   L2 cache, and is loaded in order.
 - I expected most of the gain from not encoding. With adjacent words, sharing cost 300 against 314 for encoding. A receiver of indexes loads a whole cache line for each of its rows, and the
   sender can gather them while the batch is still in its cache.
+- At b0e1f1df, the whole mix cost 2,264 with all tasks on one worker, and 2,206 with every row encoded. **Passing rows by reference gains nothing measurable** in one thread: 138 against 141 on `basic.sql`.
 - I expected 150 ns for the four orders. Nearly every pass is bound by cache misses on arrays of a whole step, about 80 bytes per row and channel.
 
-**What became slower.** With many tasks, the receiver's map from the sender's codes is sparse, where codes per channel were dense. `basic.sql` with every task on its own worker
-costs 251 against 202 with 64 tasks, and 437 against 371 with 200. One thread runs all of those tasks, so their caches are cold. Dense codes per receiver would fix it, but the packed words could then not be shared among receivers.
+**What became slower.** `basic.sql`, with one exchange and three queries, costs 2 to 8% more with 1 or 4 tasks. With every task on its own worker it
+costs 251 against 202 with 64 tasks, and 437 against 371 with 200. About a third of that is strings: the receiver's map from the sender's codes is sparse, where codes per channel were dense. One thread runs all of those tasks, so their caches are cold. Dense codes per receiver would remove that part, but the packed words could then not be shared among receivers.
 
 ## Fewer exchanges
 
 The planner priced a new routing as one exchange of the query's filtered rows, plus 54 ns. But later queries join it, and it repeats the join and the predicates. It also chose `time` for the first frames
 by market, although `key` splits the same keys. With both corrected, the mix has three channels and four orders.
+Undoing only these two rules at b0e1f1df brings back one exchange of nearly all rows and one of filtered ones: 2,552 against 2,422.
 
 ## Runs for windows
 
-@@ABLATION@@
+Three rules give panes their runs: an exchange merges by its routing key, it **clusters** its keys by the columns that they determine, and a `TileSort` sorts each tile by any other key.
 
 | comparison | ns per event |
 | --- | --- |
 | mix: a `TileSort` for every key with 4 panes; none | 2,469; 2,406 |
 | mix: clusters over the step, with no derived panes and one `TileSort`; clusters within 2,048 keys; none of these | 2,307; 2,305; 2,364 |
+| mix at b0e1f1df: clusters and one `TileSort`; neither | 2,422; 2,427 |
+| mix at b0e1f1df: no window derived from a compound key; derived from any | 2,264; 2,245 |
 | `standard.sql`: no derived panes; panes derived from those by symbol | 631; 592 |
 | `standard.sql`: a `TileSort` from 6 panes; none | 525; 518 |
 | the mix's 195 windows alone, all two-phase: sorts and no derived panes; sorts; neither | 1,381; 1,605; 1,733 |
 | the same windows: two-phase; `key` with a merge and clusters | 1,560; 904 |
 | the same windows: two-phase; `key` without a merge; 2c594c4d | 1,493; 1,176; 1,625 |
 
+- **On the whole mix, these rules gain 0 to 2.5%, which is within the noise.** I had expected 7%. The panes' samples fell from 17.2 to 16.2%. The frequent keys already had runs, and the runs of the rare ones are short.
+  They pay where the windows have no frame beside them to order the rows: 904 against 1,625.
 - **A sort per tile lost where the exchange can cluster.** Each sorted copy is a scope of its own, so it computes the arguments, their limbs and the join again. Clustering the keys of the exchange costs one sort of the
   distinct keys, and shares everything. I had feared that the frames would lose their address order. Their share rose by about a point.
 - A `TileSort` remains for keys that no exchange determines, from 10 panes.
@@ -78,4 +84,23 @@ Tiles have up to 8,192 rows. The specialized program's 2,048 lose here, because 
 
 ## What is left
 
-@@LEFT@@
+72ad50c7 against 2c594c4d, with 4 tasks unless stated. **This includes the new kernels, frames and state store.** Each pair ran at one time, once, for 4 to 6 s of event time (16 s for `standard.sql`), so no state is steady.
+
+| workload | 2c594c4d | 72ad50c7 | ratio | stage 0, before and after |
+| --- | --- | --- | --- | --- |
+| mix 42864 | 3,013 | 2,112 | 1.43 | 331, 72 |
+| mix 1 | 2,937 | 2,290 | 1.28 | 227, 64 |
+| mix 2 | 2,337 | 2,106 | 1.11 | 193, 70 |
+| mix 3 | exhausted a heap of 5.2 GB | 3,447 | | 138 after |
+| mix 4 | 3,988 | 3,085 | 1.29 | 276, 102 |
+| mix 5 | 2,874 | 2,259 | 1.27 | 286, 115 |
+| mix 6 | 3,316 | 2,724 | 1.22 | 210, 93 |
+| `standard.sql` | 594 | 532 | 1.12 | 48, 26 |
+| `standard.sql`, 1 task | 599 | 524 | 1.14 | 47, 22 |
+
+The target for the mixes is 2.5, and is missed.
+
+The exchanges of mix 42864 now have 16% of the samples, about 340 ns: 74 to send, 72 to convert, 91 to sort, 57 to gather and unpack, and about 45 that I did not attribute. `OVER` with its alerts has 42%, windows about 22% and result encoding 12%.
+The specialized program needs 95 ns for the same four orders on another machine. It has one sender and one dictionary, and sorts by time once. A task that is a [whole worker](work-items.md) has that too: one task costs 1,945 where four cost 2,112.
+
+Untried: keeping times as 32-bit offsets and finding the runs of sequences per chunk, which would halve the sort's arrays; and evaluating joins once in the sender, as further bit fields.

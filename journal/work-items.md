@@ -5,7 +5,17 @@
 A task is one thread with one range of keys, for all queries. A frequent key therefore needs [time slices](hot-keys.md), and slices are not free: all rows of
 a split exchange wait in a queue for two stages, and their filters and joins run twice. Each further task also repeats the fixed cost of every operator.
 
-@@SPLIT@@
+Cells are CPU ns per event of `bench-graph --tasks 8`, in all tasks and (in the busiest), by the [method of the tiles](tiles.md#method). Each row ran at one time, once.
+
+| workload | all routings split | market and broker split | none split |
+| --- | --- | --- | --- |
+| mix 42864 | 2,931 (396) | 2,684 (369) | 2,285 (374) |
+| mix 42864, earlier | 2,936 (397) | | 2,550 (419) |
+| `standard.sql` | 615 (79) | | 547 (87) |
+
+One task needed 2,249 in the second row. The planner assumed 10% for every split. It now adds the filters and joins beyond a quarter of the exchange's cost, if frames and panes share them, and no longer
+splits the mix's instruments on 8 tasks. It still splits market and broker, at a loss: it overrates the rows of frequent keys, which come in long runs. A constant factor of 1.3 also avoided the first split,
+but left `standard.sql` unsplit, with 1.57 times the mean rows in one task.
 
 ## Prototype
 
@@ -16,7 +26,20 @@ step starts first. Checksums equal those of the undivided plan.
 The prototype is pessimistic in two ways. Each group has a graph of its own, so it packs, receives and sorts the rows again. And a step ends before the next one
 starts, whereas tasks run several steps apart. *Busiest* is the longest chain that no schedule can shorten: one task, or one group on one shard.
 
-@@POOL@@
+Mix 42864 on 8 threads and 8 cores of the loaded VM, one after another, in ns per event. The first two rows ran twice.
+
+| design | CPU | elapsed | busiest |
+| --- | --- | --- | --- |
+| today: 8 tasks, keys split | 3,317; 3,247 | 582; 611 | 443; 448 |
+| 16 shards, no slices | 3,147; 2,963 | 500; 487 | 320; 289 |
+| 8 shards, no slices, one run | 2,927 | 527 | 471 |
+| 4 shards, about 4 groups, no slices, one run | 3,229 | 504 | 238 |
+| 8 shards, one group per channel and two for the largest, no slices, one run | 3,434 | 505 | 250 |
+
+- **Without slices, a pool finishes a step 13 to 20% sooner than today's tasks.** That is latency. Today's throughput is bounded by the busiest task, 445, against the CPU time over 8, 370 to 430, for a pool whose steps overlap.
+- **Division by query shortens the longest chain more than further shards do:** 238 with 4 shards, against about 300 with 16. It is 7% of the CPU time, so the mix could use about 13 threads with no slice.
+- The groups cost as much CPU as the slices that they replace, because the prototype repeats the exchange. The design below shares it.
+- Not measured: more than 8 threads, a key with half of the rows, and a quiet machine.
 
 ## Why it has not landed
 
