@@ -47,6 +47,7 @@ One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The
 | --- | --- | --- | --- | --- | --- | --- |
 | 32 vCPUs, Zen 5 | 4 of 4 threads | 1M | yes | 2c594c4d | 29, growing | |
 | 32 vCPUs of AMD EPYC, otherwise idle | the same | 1M | yes | 906abb73 | **1.50, 1.57, 1.44** | 0.9 to 1.2 |
+| the same | the same | 1M | yes | f2171e69, with both corrections; 25 s instead of 40 | **1.92, 1.33, 1.73** | median 0.9 |
 | the same | the same | 2M | yes | 906abb73 | **1.63** | 0.9 to 1.3 |
 | 8 cores of a shared Emerald Rapids | 4 of 1 thread | 100,000 | no | 2c594c4d | 7.9 | 6.6 to 7.9 |
 | the same | the same | 100,000 | no | 9cd3a891 | **5.4** | 1.1, from 10 s on |

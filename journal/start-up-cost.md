@@ -109,8 +109,12 @@ verified runs of `bench --warm-up 0s` with one worker, on a machine that ran oth
 | 8, of which 3 for the worker | 500,000 | 2.2, 2.3, 1.8 | 1.8, 1.7, 1.9 |
 | 3 | 50,000 | 1.7, 3.1, 2.4 | 1.8, 3.8, 1.8 |
 
-The first row suggests 0.3 s, but its ranges overlap, and the second shows nothing. **The start is not solved.** Not tried:
+The first row suggests 0.3 s, but its ranges overlap, and the second shows nothing.
 
+**The start is not solved.** At f2171e69 and 2M events/s, three verified runs on 32 otherwise idle vCPUs peaked at **2.7, 2.3 and 2.4 s**, and were above 2 s for 6, 2 and 2 seconds. They had two workers of four threads and three brokers.
+The brokers used 12 cores before the peak, against 6 when warm, and the generator was up to 0.3 s late. The dataflow had four tasks, where 906abb73 took eight on the same workers. Not tried:
+
+- Start with all of the demand, and give threads to a standby only once the code is compiled.
 - Build the first graph while the task waits for its first record.
 - Warm on the last records of the real topic. That covers every format, registries included, and gives the compiler true distributions. It does not help a new topic.
 - Send the warm-up's batches through a scratch topic and over the links, which would warm the Kafka client's requests, the transport and a bundled broker.
