@@ -170,7 +170,7 @@ rest of the machine. All output equals the reference.
 | announced until committed, median | 1,233, 1,201, 1,201 | 781, 760, 733 |
 | floor of the stock clients, median | 684, 722, 851 | 746, 712, 787 |
 
-So the 2 s with a slow broker are **not reached in the worst run**, whose outlier was not examined. The whole engine was not compared without a delay, or at 2M events/s.
+So the 2 s with a slow broker are **not reached in the worst run**, whose outlier fell in the last sample, at the end of the feed. Its cause was not examined. The whole engine was not compared without a delay, or at 2M events/s.
 
 Two IDs need no change to the fencing or the repair. A transaction begins only after its predecessor's decision is replicated, so at most one has an
 unknown outcome or is split, and it is the last in each partition. Each position record names its ID, for the repair after that has expired. The price is
