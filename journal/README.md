@@ -10,8 +10,6 @@ One file per design decision, with the options, their measurements and the wrong
 - [The operator graph and plan changes](operator-graph.md)
 - [CPU time of the operator graph](operator-speed.md)
 - [Encoding and merging rows between tasks](exchange.md)
-- [Packed rows, tiles, and one row order per key set](tiles.md)
-- [A pool of work items, and the task as a whole worker](work-items.md)
 - [Two hops over a grid, in place of a link per pair](shuffle.md)
 - [Fewer rounds and cheaper split keys](rounds.md)
 - [Hot keys](hot-keys.md)
@@ -24,12 +22,14 @@ One file per design decision, with the options, their measurements and the wrong
 - [One definition per scalar function](function-library.md)
 - [One definition per aggregate](aggregate-definitions.md)
 - [Decimal types above 38 digits](decimal-types.md)
+- [Packed rows, tiles, and one row order per key set](tiles.md)
+- [A pool of work items, and the task as a whole worker](work-items.md)
+- [Expressions and windows on tiles, with the Vector API](vector-kernels.md)
 
 ## Operators and state
 
 - [State for OVER frames](over-frames.md)
 - [Frames for any 300 queries](lazy-frames.md)
-- [Deques, packed rings and sealed chunks for long frames](frame-history.md)
 - [CPU time of OVER, filters and record codecs](frame-and-codec-speed.md)
 - [The state of window aggregates](window-state.md)
 - [CPU time of panes, window merges and key tables](window-speed.md)
@@ -37,7 +37,6 @@ One file per design decision, with the options, their measurements and the wrong
 - [Top rows, sessions and gap filling](expiring-rows.md)
 - [Deduplication and the expiry of keys](key-expiry.md)
 - [Joins and unions of streams](stream-joins.md)
-- [Forming fewer pairs in interval joins](join-pairs.md)
 - [Several streams in one dataflow](several-streams.md)
 - [Windows in a time zone](time-zones.md)
 - [The state store](state-store.md)
@@ -46,6 +45,9 @@ One file per design decision, with the options, their measurements and the wrong
 - [The files of checkpoints](checkpoint-files.md)
 - [When to take a checkpoint, and how to measure its effect](checkpoint-timing.md)
 - [Stored names and release fixtures](stored-formats.md)
+- [Deques, packed rings and sealed chunks for long frames](frame-history.md)
+- [Sliding windows with constant work per slide](sliding-windows.md)
+- [Forming fewer pairs in interval joins](join-pairs.md)
 
 ## Coordination
 
@@ -70,7 +72,6 @@ One file per design decision, with the options, their measurements and the wrong
 - [Quotas and size limits](kafka-quotas.md)
 - [Brokers with a low transaction timeout, or tiered storage](broker-limits.md)
 - [The cost of a commit](commit-cost.md)
-- [Output without transactions](idempotent-appends.md)
 - [Stalls on four cores, and compression of the output](output-compression.md)
 - [Record codecs](record-codecs.md)
 - [CPU time between Kafka's bytes and columns](record-path-speed.md)
@@ -85,6 +86,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Keeping records that wait longer than the source's retention](waiting-records.md)
 - [Detecting a truncated source](source-truncation.md)
 - [What the code assumes about Kafka and PostgreSQL](assumptions.md)
+- [Output without transactions](idempotent-appends.md)
 
 ## SQL and clients
 
@@ -96,14 +98,14 @@ One file per design decision, with the options, their measurements and the wrong
 - [Merging a catch-up dataflow into the primary](catch-up-merge.md)
 - [Keeping state across replacements and suspensions](replacement-and-suspension.md)
 - [Subscriptions and previews](reading.md)
-- [One reader for all subscribers](fan-out.md)
-- [Indexes](indexes.md)
 - [Time ranges, lineage and comparisons](replays.md)
 - [Serving PostgreSQL clients](postgresql-clients.md)
 - [Settings that work or fail, and sessions that end](session-settings.md)
 - [Credentials and authorization](credentials.md)
 - [The console and the audit](console-and-audit.md)
 - [Applying and testing SQL files](apply-and-test.md)
+- [Indexes](indexes.md)
+- [One reader for all subscribers](fan-out.md)
 
 ## Tests
 

@@ -141,7 +141,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N45 | A query that starts above every compacted record fails | fixed | `CompactedStartTest.readsEveryRowOfAStartAboveTheCompactedOffsets` | [N45-start-above-compacted-offsets](bugs/N45-start-above-compacted-offsets.md) |
 | N46 | A constant false filter in a union turns a preview into a replay | fixed | `ReplayStatementsTest.previewsTheNewestRowsBesideAnEmptyBranch` | [N46-constant-filter-becomes-replay](bugs/N46-constant-filter-becomes-replay.md) |
 | N47 | A fast stream without a standing query has no preview | fixed | `ReadStatementsTest.previewsAStreamWithoutMarksAtTheRecordLimit` | [N47-fast-stream-has-no-preview](bugs/N47-fast-stream-has-no-preview.md) |
-| N48 | A recent time range is refused on a CreateTime topic that has lost any record | partly fixed | `CompleteAnswersTest.returnsARangeThatBeginsAfterTheArrivalOfTheRemovedRecords`; expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired` | [N48-recent-range-refused](bugs/N48-recent-range-refused.md) |
+| N48 | A recent time range is refused on a CreateTime topic that has lost any record | partly fixed | `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsHaveExpired`, `CompleteAnswersTest.returnsARangeThatBeginsAfterTheArrivalOfTheRemovedRecords`; expected failure `ReplayStatementsTest.returnsARecentRangeAfterOldRecordsWereDeleted` | [N48-recent-range-refused](bugs/N48-recent-range-refused.md) |
 | N49 | Under a retention below ten minutes, a preview starts late and a recent range is refused | fixed | `CompleteAnswersTest.startsAtARecentCheckpointAfterRetentionHasPassedTheMarks`, `RecentOffsetsTest` | [N49-preview-skips-retained-rows](bugs/N49-preview-skips-retained-rows.md) |
 | N50 | A replacement that changes a join or union below SESSION omits or repeats sessions | fixed | `QuerySuccessionTest.refusesToChangeAJoinOrUnionBelowASession` | [N50-session-input-replacement-loses-rows](bugs/N50-session-input-replacement-loses-rows.md) |
 | N51 | A reference change just after RESUME applies from the suspension | fixed | `ReferenceChangeTest.appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderResumes` | [N51-reference-update-after-resume-backdated](bugs/N51-reference-update-after-resume-backdated.md) |
@@ -166,7 +166,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N66 | A past start skips compacted rows that were dated ahead of their arrival | fixed | `CompactedStartTest.failsIfACompactedRecordCanFollowTheStart` | [N66-start-skips-compacted-rows](bugs/N66-start-skips-compacted-rows.md) |
 | N67 | JDBC outside UTC shifts timestamps with nanoseconds | fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone` | [N67-jdbc-shifts-nanosecond-timestamps](bugs/N67-jdbc-shifts-nanosecond-timestamps.md) |
 | N68 | A time range fails for an evaluation error in a row that no result uses | fixed | `RangeErrorsTest.failsOnlyIfASelectedResultUsesTheRow` | [N68-range-fails-for-unrelated-error](bugs/N68-range-fails-for-unrelated-error.md) |
-| N68a | A time range over nested frames can fail for an error that no result uses | partly fixed | `RangeErrorsTest.ignoresAnUnusedErrorBelowNestedFramesWithANewKey`; expected failure `ignoresAnUnusedErrorIfOverAThousandKeysAreNew` | [N68a-unused-error-below-nested-frames](bugs/N68a-unused-error-below-nested-frames.md) |
+| N68a | A time range over nested frames can fail for an error that no result uses | partly fixed | `RangeErrorsTest.ignoresAnUnusedErrorBelowNestedFramesWithANewKey`, `ignoresAnUnusedErrorIfManyKeysAreNew`, `ignoresAnUnusedErrorWhoseKeyCombinesTheColumnsOfNewKeys` | [N68a-unused-error-below-nested-frames](bugs/N68a-unused-error-below-nested-frames.md) |
 | N69 | RESUME AFTER GAP takes a deletion for an expiry, and ends the gap too early | fixed | `GapEndTest.resumesAboveDeletedRecordsThatPrecedeABackfillAcrossTheRetention` | [N69-gap-takes-deletion-for-expiry](bugs/N69-gap-takes-deletion-for-expiry.md) |
 | N70 | After an upgrade, a replacement with daily windows in a revised zone waits for months | fixed | `RevisedZoneTest.refusesASwitchThatOutdatedRulesWouldDefer` | [N70-zoned-replacement-waits](bugs/N70-zoned-replacement-waits.md) |
 | N71 | A first query that waits for a worker accepts a record from the future | fixed | `FastClockTest.makesNoRecordLateIfTheFirstQueryWaitsForAWorker` | [N71-first-query-accepts-future-record](bugs/N71-first-query-accepts-future-record.md) |
@@ -214,7 +214,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N122a | `audit` passes a source that was truncated and has grown again | fixed | `AuditTest.failsWhenTheSourceWasTruncatedAndHasGrownAgain` | [N122a-audit-passes-refilled-source](bugs/N122a-audit-passes-refilled-source.md) |
 | N123 | `ORDER BY` accepts an alias of two different columns | fixed | `CompleteAnswersTest.refusesToSortByAnAliasOfTwoExpressions` | [N123-ambiguous-sort-alias](bugs/N123-ambiguous-sort-alias.md) |
 | N124 | A time condition in the `FILTER` of a `COUNT` gives a preview instead of an error | fixed | `CompleteAnswersTest.refusesAPreviewWhoseAggregateFiltersByTime` | [N124-filtered-count-becomes-preview](bugs/N124-filtered-count-becomes-preview.md) |
-| N125 | A starting standby reads a checkpoint that was just deleted | not a bug | none; the conclusion is from the logs and the code | [N125-standby-reads-deleted-checkpoint](bugs/N125-standby-reads-deleted-checkpoint.md) |
+| N125 | A starting standby reads a checkpoint that was just deleted | fixed | `CheckpointStorageTest.keepsTheFilesOfAStandbyUntilItHasReadThem` | [N125-standby-reads-deleted-checkpoint](bugs/N125-standby-reads-deleted-checkpoint.md) |
 | N126 | No arrival bound is recorded while the workers are down and the checkpoint's offset is only in the archive | fixed | `FastClockTest.boundsAFutureRecordIfTheCheckpointOffsetIsOnlyInTheArchive`, `boundsAFutureRecordIfTheCheckpointOffsetIsLost` | [N126-archived-checkpoint-prevents-arrival-bound](bugs/N126-archived-checkpoint-prevents-arrival-bound.md) |
 | N127 | A running worker admits a record that it saw beyond the skew, if no coordinator answers in time | fixed | `FastClockTest.rejectsTheFutureRecordsOfACoordinatorOutage`, `rejectsNoPunctualRecordOfACoordinatorOutageIfOneClockIsBehind` | [N127-coordinator-outage-admits-future-record](bugs/N127-coordinator-outage-admits-future-record.md) |
 | N128 | The catalog's snapshot ends a coordinator with large reference tables | fixed | `CatalogCompactionTest.splitsTheReferenceRowsOfASnapshotAndIgnoresAnIncompleteOne`, `ReferenceMemoryTest.countsTheBytesOfNonAsciiText` | [N128-snapshot-of-reference-rows-ends-coordinator](bugs/N128-snapshot-of-reference-rows-ends-coordinator.md) |
@@ -236,13 +236,13 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N165 | An idle reader backdates a reference change for a failed one | fixed | `SourceGapTest.appliesAReferenceChangeToNoRowOfTheBacklogIfAnotherReaderIsIdle` | [N165-idle-reader-backdates-reference-change](bugs/N165-idle-reader-backdates-reference-change.md) |
 | N166 | After a restored source, a query with a past 'start' skips retained rows | fixed | `SourceGapTest.startsANewQueryAtNoMarkOfRecordsThatARestoredBrokerHasReplaced` | [N166-restored-source-keeps-history](bugs/N166-restored-source-keeps-history.md) |
 | N167 | After a worker and a broker fail together, the fencing may not end | fixed | `TransactionSafetyTest.completesTwoSlowConcurrentFencings`, `stopsACanceledFencing`, `fencesAnUncheckedWriterWithoutARoundTripPerPartition`, `completesASplitTransactionThatExceedsOneFetchResponse`, `AvailabilityTest.cancelsTheFencingOfAFormerLeader`, `recoversAlthoughEveryCoordinatorFencesSlowly` | [N167-fencing-never-ends](bugs/N167-fencing-never-ends.md) |
-| N170 | Fencing beside a topic that denies access erases an abort | fixed | `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator` | [N170-denied-topic-loses-abort](bugs/N170-denied-topic-loses-abort.md) |
+| N170 | Fencing beside a topic that denies access erases an abort | fixed | `TransactionSafetyTest.abortsATransactionThatHangsInATopicThatDeniedAnEarlierFencing`, `abortsATransactionThatHangsInADeniedTopicAfterARepairOfItsPredecessor`, `reportsASplitTransactionInADeniedTopicAndCompletesItLater`, `reportsNoDeniedTopicWithoutAChangeOfCoordinator`, `completesASplitTransactionInADeniedTopicAfterTheRepairOfAnotherTopic` | [N170-denied-topic-loses-abort](bugs/N170-denied-topic-loses-abort.md) |
 | N170a | A transaction that hangs in a denied topic is not ended when the access returns | open | expected failure `TransactionSafetyTest.reportsATransactionThatHangsInADeniedTopic` | [N170a-denied-topic-stays-blocked](bugs/N170a-denied-topic-stays-blocked.md) |
 | N171 | After a renewal of the certificate, a node of a secured local cluster cannot restart | fixed | `BrokerLoginTest.trustsARunningBrokerAfterARenewalOfTheCertificate`, `refusesABrokerWithAnotherKey` | [N171-renewed-certificate-rejects-broker](bugs/N171-renewed-certificate-rejects-broker.md) |
 | N175 | A replacement moves a branch to another join delay by exchanging windows, or while it renames columns | fixed | `QuerySuccessionTest.refusesToExchangeTheWindowsOfBranchesWithDifferentDelays`, `DefinitionStatementsTest.refusesToMoveABranchWhoseLabelsRecurInAnotherColumn` | [N175-branches-differ-only-in-windows](bugs/N175-branches-differ-only-in-windows.md) |
-| N176 | `verify` fails after another client has created a deleted result topic again | fixed | `QueryFailureTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `recordsNoDeletionOfATopicThatNeverHadARow`, `QuerySuspensionTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain` | [N176-result-topic-created-again](bugs/N176-result-topic-created-again.md) |
+| N176 | `verify` fails after another client has created a deleted result topic again | fixed | `QueryFailureTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `recordsNoDeletionOfATopicThatNeverHadARow`, `QuerySuspensionTest.recordsTheDeletionOfATopicThatAnotherClientHasCreatedAgain`, `QueryFailureTest.writesEachRowOnceIfATopicIsCreatedAgainWhileNoWorkerRuns` | [N176-result-topic-created-again](bugs/N176-result-topic-created-again.md) |
 | N177 | After a truncation, 'latest' includes rows from before its statement | fixed | `SourceGapTest.startsAtLatestWithoutTheScanOfTruncatedRecords` | [N177-cached-tail-survives-gap](bugs/N177-cached-tail-survives-gap.md) |
-| N178 | A node accepts an older copy of its broker whose catalog has grown beyond the node's offset | fixed | `ForeignClusterTest.exitsWhenAnOlderCopyOfTheCatalogHasGrownBeyondItsOffset` | [N178-older-catalog-has-grown](bugs/N178-older-catalog-has-grown.md) |
+| N178 | A node accepts an older copy of its broker whose catalog has grown beyond the node's offset | fixed | `ForeignClusterTest.exitsWhenAnOlderCopyOfTheCatalogHasGrownBeyondItsOffset`, `stopsATaskWhoseGenerationHasOtherWorkers` | [N178-older-catalog-has-grown](bugs/N178-older-catalog-has-grown.md) |
 | N179 | A standby accepts the steps of another cluster, and its takeover loses rows | fixed | `StandbyTest.ignoresTheStepsOfAnotherCluster` | [N179-task-accepts-other-cluster](bugs/N179-task-accepts-other-cluster.md) |
 | N180 | A lagging partition, or a record within the lateness, contradicts a preview's join | fixed | `OpenEndStatementsTest.omitsRowsThatALaggingPartitionCanContradict`, `omitsRowsThatARecordWithinTheLatenessCanContradict`, `startsAPreviewBeforeTheWatermarkOfTheRightStream`, `ignoresIdlePartitionsUnlessAStandingQueryRecordsTheirAdvances` | [N180-preview-join-ignores-watermark](bugs/N180-preview-join-ignores-watermark.md) |
 | N181 | asyncpg truncates a fractional bound on `EXTRACT(EPOCH ...)` | fixed | `PreparedStatementTest.describesABoundOnExtractedSecondsAsNumeric` | [N181-epoch-bound-is-truncated](bugs/N181-epoch-bound-is-truncated.md) |
@@ -256,18 +256,23 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N210 | A pg8000 connection hangs after an invalid `SELECT` with a parameter | fixed | `SocketClientTest.runsAStatementThatFollowsTheBindOfAFailedDescription` | [N210-pg8000-hangs-after-error](bugs/N210-pg8000-hangs-after-error.md) |
 | N211 | `LAST_VALUE` over committed results is stale after a replacement has changed the result key | fixed | `CompleteAnswersTest.returnsTheLastValueOnlyIfAllDefinitionsHaveOneResultKey`, `refusesTheLastValueIfTheKeyChangesDirectlyAfterAGap`, `refusesTheLastValueIfAGapInterruptsARebuildWithAnotherKey`, `ignoresTheColumnsOfAReplacementThatAGapEndedBeforeItsOutput` | [N211-last-value-after-key-replacement](bugs/N211-last-value-after-key-replacement.md) |
 | N212 | asyncpg truncates 0.5 in `$1 * INTERVAL '1 hour'` and in `($1)::numeric` | fixed | `PreparedStatementTest.describesAFactorAsNumeric` | [N212-factor-parameter-is-truncated](bugs/N212-factor-parameter-is-truncated.md) |
-| N213 | A time range is called final behind a future record that a reader may still accept | partly fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordWithoutAnArrivalBound`, `returnsARangeAfterAFutureRecordOnlyIfTheLeaderHasTimeToBoundIt`; expected failure `keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue` | [N213-range-ignores-undecided-record](bugs/N213-range-ignores-undecided-record.md) |
+| N213 | A time range is called final behind a future record that a reader may still accept | fixed | `CompleteAnswersTest.refusesARangeAfterAFutureRecordThatTheLeaderDoesNotBound`, `keepsTheRowsOfARangeIfTheClusterIsDownUntilAFutureRecordIsDue`, `FastClockTest.recordsADeferredBoundForAStatement` | [N213-range-ignores-undecided-record](bugs/N213-range-ignores-undecided-record.md) |
 | N214 | A time condition within an aggregate's argument gives a preview instead of an error | fixed | `CompleteAnswersTest.previewsAConditionOnAnAggregateUnlessItSelectsTimes` | [N214-aggregated-time-condition](bugs/N214-aggregated-time-condition.md) |
 | N215 | `INSERT` and `UPDATE` store 2.7 as the integer 2 | fixed | `ReferenceStatementsTest.roundsANumberThatIsAssignedToAnIntegerColumn` | [N215-insert-truncates-fraction](bugs/N215-insert-truncates-fraction.md) |
 | N216 | An interval's factor is refused if the same parameter also meets a `DECIMAL` or `DOUBLE` | fixed | `CompleteAnswersTest.infersATypeAndAWholeSampleThatSuitEveryUse` | [N216-interval-factor-used-twice](bugs/N216-interval-factor-used-twice.md) |
 | N220 | Resumed queries stay unmerged for over 150 s | not a bug | `DataflowMergeTest.mergesResumedQueriesAfterTheDeferralUnderLastingLatency` | [N220-resumed-queries-merge-late](bugs/N220-resumed-queries-merge-late.md) |
-| N221 | A new query omits retained rows while a truncation has failed another dataflow of its stream | fixed | `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation` | [N221-failed-join-keeps-stale-marks](bugs/N221-failed-join-keeps-stale-marks.md) |
+| N221 | A new query omits retained rows while a truncation has failed another dataflow of its stream | fixed | `SeveralStreamsTest.refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin`, `SourceGapTest.omitsNoRowSilentlyInAQueryThatPrecedesTheDetectionOfATruncation`, `UnnoticedTruncationTest` | [N221-failed-join-keeps-stale-marks](bugs/N221-failed-join-keeps-stale-marks.md) |
 | N222 | After RESUME AFTER GAP, a late record at a truncated offset is in no side output | fixed | `SourceGapTest.reportsALateRecordAtATruncatedOffsetOnceAQueryReadsIt` | [N222-gap-omits-late-record-at-reused-offset](bugs/N222-gap-omits-late-record-at-reused-offset.md) |
-| N223 | After the last query is dropped and retention passes, a new query publishes late records | partly fixed | `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`; expected failure `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop` | [N223-dropped-query-forgets-watermark](bugs/N223-dropped-query-forgets-watermark.md) |
+| N223 | After the last query is dropped and retention passes, a new query publishes late records | fixed | `ExpiryDuringCreationTest.excludesARecordThatWasLateForADroppedQuery`, `excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop`, `WaitingSideOutputTest.endsThePassWithTheLastQuery`, `CatalogCompactionTest.thinsTheMarksForThoseOfARemovedDataflow` | [N223-dropped-query-forgets-watermark](bugs/N223-dropped-query-forgets-watermark.md) |
 | N224 | With a standby coordinator, a future record is admitted during an outage of all workers | fixed | `FastClockTest.makesNoRecordLateWhileTheWorkersAreDownBesideAStandbyCoordinator` | [N224-standby-coordinator-admits-future-record](bugs/N224-standby-coordinator-admits-future-record.md) |
-| N225 | A query whose 'start' precedes removed records publishes a partial window | fixed | `QueryStartTest.refusesAStartTimeWhoseRecordsHaveExpired`, `refusesAnExpiredStartTimeAfterTheCheckpointOfAnEarliestQuery`, `refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow` | [N225-expired-start-has-partial-window](bugs/N225-expired-start-has-partial-window.md) |
+| N225 | A query whose 'start' precedes removed records publishes a partial window | fixed | `QueryStartTest.refusesAStartTimeWhoseRecordsHaveExpired`, `refusesAnExpiredStartTimeAfterTheCheckpointOfAnEarliestQuery`, `refusesAnExpiredStartTimeIfManyRecordsPrecedeTheFirstRetainedRow`, `ExpiredStartTest` | [N225-expired-start-has-partial-window](bugs/N225-expired-start-has-partial-window.md) |
 | N226 | A refused CREATE QUERY registers its result schema | fixed | `SchemaEvolutionTest.registersNoSchemaForARefusedCreation` | [N226-refused-creation-registers-schema](bugs/N226-refused-creation-registers-schema.md) |
 | N230 | A secured local cluster with an Ed25519 `node.key` does not start | fixed | `BrokerLoginTest.givesBrokersAnEcKeyIfTheNodeKeyIsEd25519` | [N230-ed25519-key-stops-broker](bugs/N230-ed25519-key-stops-broker.md) |
+| N225a | `'earliest'` and `'latest'` can begin with a partial window | partly fixed | `ExpiredStartTest.omitsThePartialWindowsOfAnEarliestQuery`, `omitsTheWindowsUpToThePresentInAnUnreadEmptyTopic`, `omitsThePartialWindowAfterSomeLateFirstRows`; expected failure `omitsThePartialWindowAfterManyLateFirstRows` | [N225a-earliest-estimates-expired-rows](bugs/N225a-earliest-estimates-expired-rows.md) |
+| N231 | future records close no window, even after their time has passed | open | expected failure `ReplayedFeedTest.closesTheWindowsOfFutureRecordsOnceTheirTimeHasPassed` | [N231-future-records-close-no-window](bugs/N231-future-records-close-no-window.md) |
+| N232 | RESUME AFTER GAP takes a lagging producer's rows for the end of the gap | partly fixed | `ReplayedFeedTest.commitsNoPartialWindowIfALaggingProducerFollowsAGap`; expected failure `commitsNoPartialWindowIfTheLaggingRowsExceedTheScan` | [N232-gap-end-after-long-late-run](bugs/N232-gap-end-after-long-late-run.md) |
+| N233 | 'idle-timeout' makes the rest of a paused backfill late | fixed | `ReplayedFeedTest.makesNoRecordOfAPausedBackfillLate`, `closesALongWindowOnTimeAfterAnOutage` | [N233-idle-timeout-overtakes-backfill](bugs/N233-idle-timeout-overtakes-backfill.md) |
+| N234 | a new query skips future records that a dropped query had read | fixed | `ReplayedFeedTest.readsTheFutureRecordsThatADroppedQueryHadPassed` | [N234-mark-ignores-clock-lead](bugs/N234-mark-ignores-clock-lead.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](bugs/L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](bugs/L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](bugs/L2a-merges-between-removals-and-saves.md) |
@@ -307,14 +312,14 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K8 | A query whose checkpoint fits neither memory nor disk loses its state | fixed | `MemoryLimitTest.resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk`, `MemoryLimitTest.keepsTheSavedStateIfAResumptionHasNoRoomEither` | [K8-checkpoint-too-large-to-restore](bugs/K8-checkpoint-too-large-to-restore.md) |
 | K8a | A failed query loses its state if the last checkpoint is inside a timestamp | fixed | `SequencerTest.takesNoCheckpointInsideATimestamp` | [K8a-checkpoint-inside-timestamp](bugs/K8a-checkpoint-inside-timestamp.md) |
 | K8b | Queries stay `failing` if all of them share the state that does not fit | fixed | `MemoryLimitTest.failsAllQueriesIfTheyShareTheStateThatDoesNotFit` | [K8b-shared-state-does-not-fit](bugs/K8b-shared-state-does-not-fit.md) |
-| K9 | A producer just beyond the skew makes retained records unreadable | partly fixed | `FastClockTest.keepsTheHistoryOfAProducerJustBeyondTheSkew`, `keepsRecordsReplayableWithOneBoundPerMinuteForAWeek`, `ArrivalBoundsTest`; expected failure `keepsRetainedRecordsReplayableBeyondTheLimitOfBounds` | [K9-arrival-bound-limit](bugs/K9-arrival-bound-limit.md) |
+| K9 | A producer just beyond the skew makes retained records unreadable | fixed | `FastClockTest.keepsRetainedRecordsReplayableBeyondTheLimitOfBounds`, `keepsTheHistoryOfAProducerJustBeyondTheSkew`, `ArrivalBoundsTest` | [K9-arrival-bound-limit](bugs/K9-arrival-bound-limit.md) |
 | K10 | Simulation seed 9500282 lacks a rejected record | cannot happen | `SideOutputOwnershipTest.commitsEachRecordOnceAcrossCatchUpsMergesAndDrops` | [K10-seed-9500282](bugs/K10-seed-9500282.md) |
 | K11 | After a broker's restart, 'idle-timeout' makes a punctual producer's records late | fixed | `IdleTimeoutTest.waitsForTheBackoffOfAStockProducer`, `waitsForTheRequestTimeoutOfAProducerWhoseBrokerFellSilent`, `waitsForProducersAfterAnOutageThatNoLeaderSaw` | [K11-outage-counts-as-idleness](bugs/K11-outage-counts-as-idleness.md) |
 | K12 | Stored queries keep an earlier release's wrong results | partly fixed | `DefinitionStatementsTest.correctsThePlanOfAnEarlierReleaseWithoutAStatement` | [K12-outdated-stored-plans](bugs/K12-outdated-stored-plans.md) |
 | K13 | Time zone rules come from each node's JDK | fixed | `WindowExamplesTest.takesZoneRulesFromTheReleaseInsteadOfTheJdk` | [K13-zone-rules-of-the-jdk](bugs/K13-zone-rules-of-the-jdk.md) |
 | K14 | A lost record can lie after the declared gap | fixed | `GapEndTest.resumesAboveALostRecordThatWasAheadOfItsTimestamp` | [K14-gap-end-is-an-estimate](bugs/K14-gap-end-is-an-estimate.md) |
 | K14a | RESUME AFTER GAP counts rows from before a future start | fixed | `SourceGapTest.keepsAStartThatFollowsTheGap` | [K14a-gap-ignores-future-start](bugs/K14a-gap-ignores-future-start.md) |
-| K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | open | expected failure `GapEndTest.resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry` | [K14b-gap-skips-create-time-backlog](bugs/K14b-gap-skips-create-time-backlog.md) |
+| K14b | RESUME AFTER GAP skips the retained backlog of a CreateTime topic | fixed | `GapEndTest.resumesWithinTheBacklogOfACreateTimeTopicAfterExpiry`, `KafkaTimestampTest.resumesABackfillWithTheRemainingRecords` | [K14b-gap-skips-create-time-backlog](bugs/K14b-gap-skips-create-time-backlog.md) |
 | K14c | A dataflow's future start extends the gap of every resumed query | fixed | `GapEndTest.endsTheGapBeforeTheStartThatAnotherDataflowAwaits` | [K14c-future-start-extends-gap](bugs/K14c-future-start-extends-gap.md) |
 | K15 | 'latest' trusts the coordinator's clock | fixed | `QueryStartTest.startsAboveTheNewestEventWhenTheClockIsSetBack` | [K15-latest-trusts-the-clock](bugs/K15-latest-trusts-the-clock.md) |
 | K16 | Clients outside UTC read shifted timestamps | partly fixed | `PreparedStatementTest.exchangesInstantsWithAClientThatNamesItsTimeZone`, `ClientDriversTest.exchangesInstantsWithNodePostgresOutsideUtc`; expected failure `returnsTheSameInstantToAClientOutsideUtc` | [K16-timestamps-without-zone](bugs/K16-timestamps-without-zone.md) |
@@ -322,7 +327,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K17a | An evaluation error removes its row from a preview or a time range with only a notice | fixed | `CompleteAnswersTest.failsIfAnEvaluationErrorWouldRemoveARow` | [K17a-evaluation-error-omits-row](bugs/K17a-evaluation-error-omits-row.md) |
 | K18 | A query that is resumed after its topic was deleted repeats its last seconds | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K18-deleted-topic-repeats-rows](bugs/K18-deleted-topic-repeats-rows.md) |
 | K19 | The reference disagrees with dropped queries | fixed | `OutputVerifierTest.repeatsTheComparisonWhileComparedQueriesAreDropped` | [K19-dropped-queries-and-the-reference](bugs/K19-dropped-queries-and-the-reference.md) |
-| K20 | A record that was dated in the future makes others late if it is first read after that time | partly fixed | `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateWhileTheWorkersOfATableAreDown`, `boundsAFutureRecordThatFollowsOneWithALaterTimestamp`, `boundsARecordJustBeyondTheSkewBeforeTheFirstQuery`; expected failure `makesNoRecordLateIfTheTimeOfAFastClockHasPassedBeforeTheTableExists` | [K20-future-record-read-late](bugs/K20-future-record-read-late.md) |
+| K20 | A record that was dated in the future makes others late if it is first read after that time | fixed | `ClockLeadTest`, `FastClockTest.makesNoRecordLateIfAFastClockIsFirstReadAfterItsTime`, `makesNoRecordLateIfAFastClockIsWithinTheSkewWhenTheTableIsCreated` | [K20-future-record-read-late](bugs/K20-future-record-read-late.md) |
 | K20a | A slow coordinator's clock rejects punctual records at a table's first query | fixed | `FastClockTest.rejectsNothingBecauseTheCoordinatorIsBehindAtTheFirstQuery` | [K20a-slow-coordinator-bounds-first-query](bugs/K20a-slow-coordinator-bounds-first-query.md) |
 | K21 | Parse, Bind and ReadyForQuery deviate from PostgreSQL; history, status and bench omit entries | partly fixed | `SocketClientTest.refusesASecondStatementOrPortalWithTheSameName`, `reportsAFailedTransactionBlock`, `PreparedStatementTest.runsNoStatementOfAFailedTransactionBlock` | [K21-protocol-and-history-details](bugs/K21-protocol-and-history-details.md) |
 | K21a | `ROLLBACK` succeeds after a change that ended with `40003` | fixed | `SettingStatementsTest.refusesToRollBackAChangeWithAnUnknownOutcome` | [K21a-rollback-after-unknown-outcome](bugs/K21a-rollback-after-unknown-outcome.md) |
@@ -383,7 +388,6 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 ## Leads
 
-- Read: the journal files of N170, N176, N178, N221 and N225 each name a case that their fix does not cover. None was reproduced.
 - Read: on a single broker, K6's error may be needless.
 - Read: each move of the archiver's lease discards the listings and size samples of `RetentionMonitor`. A stalled table's archive may take the fetch quota of healthy ones (N186).
 - Read: one large `COPY` or `UPDATE` is held in several copies, and a node that skips to a snapshot briefly holds two catalogs.
@@ -396,3 +400,12 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: the scenario of K32a's test exhausts its 1 GB heap after about 340 simulated seconds; the test runs 200.
 - Seen: a time bound on `GREATEST(a.ts, b.ts)` is refused with `0A000`, and `LIMIT $1` with NULL is a syntax error.
 - Seen: 0.2.0 reports a JSON error, and not the format version, for a `cluster.json` of this release.
+- Seen: long frames keep 3 to 5 KB per key and operator on the heap. If that fills the account, whole keys are evicted, and 200,000 events/s fall to 50,000 ([frame history](frame-history.md)).
+- Seen: after an added worker or a kill, a checkpoint of long frames has 2 GB instead of 160 MB.
+- Seen: an interval self-join beside the standard queries peaks at 3.4 s.
+- Seen: the planner splits two keys of mix 42864 on eight tasks, which costs 17% more CPU time and hardly relieves the busiest one ([work items](work-items.md)).
+- Seen: `MemoryLimitTest.suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit` passes or fails with the order of events (K28a).
+- Seen: a query that resumes by itself just before retention removes its records fails with an error. The scenario now avoids that, with which seed 1280 passes.
+- Seen: a forwarding standby loses the messages that a client sends together with its start-up message. The tested drivers wait, as the protocol requires.
+- Read: a crash during `DROP INDEX` can leave its topic behind.
+- Seen: with retention checks every 100 ms, the archive missed records of a backfill with expired timestamps at 2 of about 250 checks. The queries then fail ([backfills](backfills.md)).
