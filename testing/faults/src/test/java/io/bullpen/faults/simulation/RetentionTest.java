@@ -273,7 +273,7 @@ class RetentionTest extends ClusterFixture {
     void keepsTheRecordsThatExpireDuringARecovery() {
         log.enforceRetention("events", 30_000, -1);
         cluster.getProcess("coordinator")
-                .delayRequests(Namespace.DEFAULT.getSharedPositionPartition().topic(), 50_000);
+                .delayRequests(Namespace.DEFAULT.getPositionPartition(2).topic(), 50_000);
         cluster.getProcess("worker").kill();
         runFeed(45_000);
         restartNodes();
