@@ -63,7 +63,7 @@ final class DuckDbOracle implements AutoCloseable {
             SELECT *, lag(millis) OVER (PARTITION BY zone ORDER BY bound) AS previous_millis FROM (
               SELECT zone, bound, epoch_ms(timezone(zone, timezone('UTC', bound))) AS millis
               FROM (SELECT make_timestamp((SELECT min(time_nanos) // 1000000000 FROM all_events) * 1000000 + i * 50000) AS bound
-                    FROM range(-1200, 2400) AS r(i)),
+                    FROM range(-1200, 2400 + (SELECT (max(time_nanos) - min(time_nanos)) // 50000000 FROM all_events)) AS r(i)),
                 unnest(['UTC', 'America/New_York', 'Asia/Kathmandu']) AS z(zone));
             CREATE MACRO list_bounds(period, phase, zone_name) AS TABLE
             SELECT bound FROM clocks WHERE zone = zone_name AND (millis - phase) % period < greatest(1, millis - previous_millis);

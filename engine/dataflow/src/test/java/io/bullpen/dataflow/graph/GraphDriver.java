@@ -115,9 +115,9 @@ final class GraphDriver {
             var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
             TaskGraph graph = OperatorGraph.create(
                     plan, scenario.computeReferenceRows(timeNanos), location, started.get(index).pages);
-            PageStore pages = started.get(index).pages;
-            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, pages)));
-            started.get(index).graph = graph;
+            DrivenTask reader = started.get(index);
+            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, reader)));
+            reader.graph = graph;
         }
         tasks.forEach(task -> task.pages.close());
         tasks = started;
@@ -194,16 +194,17 @@ final class GraphDriver {
         }
     }
 
-    /** The pages of logs are fetched when they are first read. */
-    private static StoredState readFiles(DrivenTask writer, PageStore pages) {
+    /** The pages of logs are fetched when they are first read. Until then, checkpoints name the restored file. */
+    private static StoredState readFiles(DrivenTask writer, DrivenTask reader) {
         StoredState state = new StoredState();
         for (PageList file : writer.stateFiles) {
             file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
             state.finishFile();
         }
-        state.openLogs(pages.getStateStore()).forEach((number, file) -> {
+        state.openLogs(reader.pages.getStateStore()).forEach((number, file) -> {
             file.retire();
             file.setSource(() -> writer.pageFiles.get(number));
+            reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
         });
         return state;
     }

@@ -214,7 +214,7 @@ class MemoryLimitTest extends ClusterFixture {
 
     @Test
     void keepsWaitingRowsInMemoryWhileTheDiskFails() {
-        int generation = startClusterWithWaitingRows(3500);
+        int generation = startClusterWithWaitingRows(14_000);
 
         assertOutputIsCurrent("lengths");
         assertThat(getGenerationNumber("lengths")).isEqualTo(generation);
