@@ -140,6 +140,25 @@ class AuditTest extends ClusterFixture {
     }
 
     @Test
+    void omitsADataflowThatIsDeletedAfterTheFirstCatalogRead() {
+        log.ensureTopic("others", 1);
+        execute("""
+                CREATE TABLE others (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
+                WITH ('topic' = 'others', 'format' = 'json')""");
+        execute("CREATE QUERY dropped AS SELECT event_time FROM others");
+        runFeed(3000);
+        Catalog outdated = getCatalog();
+        execute("DROP QUERY dropped");
+        runFeed(30_000);
+
+        AuditSnapshot snapshot = readSnapshot(outdated);
+
+        assertThat(snapshot.checkpoints()).hasSize(outdated.dataflows().size() - 1);
+        assertThat(store.runAudit(simulator, snapshot, AuditPeriod.UNBOUNDED).listProblems())
+                .isEmpty();
+    }
+
+    @Test
     void warnsOfAFailedDataflow() {
         log.truncateRecords(new LogPartition("events", 0), 60);
         runFeed(2000);

@@ -38,8 +38,22 @@ public record AuditSnapshot(
         List<ReplayMark> checkpoints,
         Map<Integer, Map<Integer, Long>> sideOutputOffsets,
         Map<String, Set<String>> truncations) {
-    /** Reads the checkpoints of the dataflows of {@code catalog}, and then the advances recorded up to them. */
+    /**
+     * Reads the checkpoints of the dataflows of {@code catalog}, and then the advances recorded up to them. The position topic of a
+     * dataflow is deleted with it, so a read that fails after a merge or a drop is repeated with the latest catalog.
+     */
     public static CompletableFuture<AuditSnapshot> readSnapshot(LogService log, Namespace namespace, Catalog catalog) {
+        return readPositions(log, namespace, catalog)
+                .exceptionallyCompose(failure -> CatalogLog.readCatalog(log, namespace)
+                        .thenCompose(latest -> latest.dataflows()
+                                        .keySet()
+                                        .containsAll(catalog.dataflows().keySet())
+                                ? CompletableFuture.failedFuture(failure)
+                                : readSnapshot(log, namespace, latest)));
+    }
+
+    private static CompletableFuture<AuditSnapshot> readPositions(
+            LogService log, Namespace namespace, Catalog catalog) {
         return Futures.collectAll(catalog.dataflows().values().stream()
                         .map(dataflow -> PositionLog.readRecovery(
                                         log, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of())
