@@ -409,3 +409,7 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: a forwarding standby loses the messages that a client sends together with its start-up message. The tested drivers wait, as the protocol requires.
 - Read: a crash during `DROP INDEX` can leave its topic behind.
 - Seen: with retention checks every 100 ms, the archive missed records of a backfill with expired timestamps at 2 of about 250 checks. The queries then fail ([backfills](backfills.md)).
+- Seen: `scripts/simulate 501211 1` fails at 603dbb59. A statement waits 130 s while queries are suspended and resumed; the output is right. `UpdateQueue.findNext` skips it without checking its deadline.
+- Seen once: `verify` declined the complete output of a query that had failed twice and was then replaced.
+- Read: `TruncationCheck` reads the position topic of a dataflow that a merge may delete meanwhile.
+- Seen: `RandomQueryTest -DrowCount=5000` exceeds its driver's exchange limit with seeds 710008 and 720000, also in 0.3.0.

@@ -71,3 +71,4 @@ dearer. One percent does not pay for 8 to 36% more bytes and a codec of our own.
 A writer compressed a whole commit on its task's thread, so the next step of every task waited for it. It now runs on a thread of the Kafka client, while the
 request that begins the transaction is under way. The sink releases a chunk's page when it has been copied, and not when the commit ends, so no more output is in memory.
 The client's virtual threads would have needed no pool, but nothing preempts one, so on a node with one core the fetches would wait instead.
+Its own gain was not measured. The main job now spends 0.45 cores on that thread, and 1.49 on its tasks.

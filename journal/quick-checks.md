@@ -21,3 +21,5 @@ Installing the modules would have let Maven test one alone, but two checkouts wo
 Test clusters chose their ports from the process ID, which collides among six JVMs in more than half of all runs. Each process now binds one port that reserves a block.
 
 The quick tier omits whole modules instead of tagged classes, so a new test needs no decision.
+
+On the same VM, the whole script took 7.6 minutes beside one other job, and `--quick` 2.95 minutes alone. `ScenarioTest` and the other simulations are its longest job.

@@ -47,3 +47,40 @@ These are the median step's milliseconds after its announcement, when half, 90% 
 
 **On one machine, a step mostly waits for its commit.** That includes the commit interval, which is deliberate, but Kafka's own clients need 140 ms on these brokers too. The stages take 1.7 to 1.8 times their mean computing.
 Their tails are not skew: the last task had more rows in 2 to 5% of that time.
+
+## At 603dbb59, after tiles, kernels and the state store
+
+One run of the main job at 2M events/s, measured for 25 s after 30 s, on 32 idle vCPUs of an Intel Emerald Rapids: one pinned worker with four threads, and three brokers in memory. A sample equals the reference.
+
+| | main job |
+| --- | --- |
+| commit latency: median; p99; worst query's p99, ms | 470; 1,417; 1,528 |
+| floor: median (p99), ms | 122 (1,036) |
+| announced until committed: median (p99); limit, ms | **248** (1,098); **184** |
+| until 90% have committed: computing; waiting for other tasks; waiting for the commit | 22%; 10%; 68% |
+| half, 90% and all tasks have finished stage 1; the commit, ms | 62, 79, 79; 211, 248, 248 |
+| causes of the tails: Kafka; late start; more rows; slower rows | 49%; 21%; 17%; 13% |
+| cores: tasks; compression; Kafka client; brokers | 1.49; 0.45; 0.21; 4.49 |
+
+All results above 1 s were in the last three seconds. The stock client had a peak of 1 s too, so the brokers are the likely cause.
+
+### Efficiency against 2c594c4d
+
+Three alternating runs of 2c594c4d and bd1b7dac on 32 vCPUs of an AMD EPYC, with `bench --preload --pin-workers`. The main job (100M events, 4 threads) and mix 42864 (80M events, 8 threads) ran side by side on separate cores.
+A sample of two queries equalled the reference in each. The figures are thousands of events per CPU-second in the second half, so the mix's longest windows had not filled.
+
+| | 2c594c4d | bd1b7dac | worst over worst | target |
+| --- | --- | --- | --- | --- |
+| main job | 868, 806, 845 | 915, 874, 929 | **1.09** | 1.5 |
+| mix 42864 | 213, 229, 233 | 293, 327, 334 | **1.38** | 2.5 |
+| the mix's longest pause for a checkpoint, ms | 208, 331, 252 | 325, 378, 494 | | 10 |
+
+Over the whole run, with its warm-up, the main job gained nothing: 707 to 747 against 725 to 728. The mix's report counted 16 tasks instead of 8, and its pauses were longer; neither was examined.
+
+What stands in the way: [`OVER` is 42% of the mix's operators](tiles.md#what-is-left), because each operator still visits each key, and [a task is still one thread](work-items.md).
+Input and output, nearly half of the main job, are unchanged.
+
+### The five-minute high
+
+At 2M events/s for 400 s, on eight cores, the state reached 174 MB and the delay was at most 1.2 s from second 10 on, in one unverified run. 2c594c4d began to page after 70 s, at 3 GB.
+The sample at second 5 had a delay of 66 s, probably because `'latest'` begins `'max-future-skew'` in the past.
