@@ -11,3 +11,15 @@ The run ends with a jump to the time of the other producers. `OrderedRows` now t
 a long run that ends just below it, and takes every row of a sparse topic for a jump. The price is that a pause of the feed within the scanned offsets extends the gap to its end.
 
 **Open.** The run can be longer than the 10,000 scanned offsets, catch up without a jump, or be followed by nothing. Only the present is a proof then, and that brings back K14b.
+
+## Further attempts, on paper
+
+No rule can satisfy both this case and K14b. Take a remaining log that rises steadily from time t. It is the same whether the lost rows preceded t, or were later and the remaining ones came from a second
+producer. K14b requires the windows after t in the first history, and this bug forbids them in the second. Each further kind of evidence only moves the boundary:
+
+| Evidence | Why it was not built |
+| --- | --- |
+| A longer scan | Every pause of the feed within it counts as a jump, so it skips more of ordinary backlogs than it saves. |
+| The present less `retention.ms` | It proves nothing after a deletion, or once the operator has raised the retention to stop the loss. |
+| The lost offsets divided by the feed's rate | Rates differ a hundredfold between night and day. |
+| The first remaining row of each producer ID | It would cover a long run and a gradual catch-up, but only for idempotent producers, and needs a scan until every producer of `DescribeProducers` has appeared. It is the best lead. |

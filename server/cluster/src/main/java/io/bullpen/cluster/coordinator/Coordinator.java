@@ -24,6 +24,7 @@ import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.cluster.source.ArrivalRecorder;
 import io.bullpen.cluster.source.FutureRecordMonitor;
 import io.bullpen.cluster.source.IdleMonitor;
+import io.bullpen.cluster.source.LeadAdvancer;
 import io.bullpen.cluster.source.MarkRecorder;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.cluster.source.SideOutputMover;
@@ -330,6 +331,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         new StrategyAdapter(this, newTerm, planningThread).start();
         new TopicMonitor(this, environment.log(), newTerm).start();
         new IdleMonitor(this, environment.log(), newTerm).start();
+        new LeadAdvancer(this, environment.log(), newTerm).start();
         new SideOutputMover(this, environment.log(), newTerm).start();
         new SourceArchiver(this, environment, newTerm, planningThread).start();
         new ArrivalRecorder(this, environment.log(), newTerm).start();

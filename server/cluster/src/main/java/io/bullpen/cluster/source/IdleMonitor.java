@@ -1,8 +1,6 @@
 package io.bullpen.cluster.source;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.CatalogChange;
-import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -58,7 +56,7 @@ public final class IdleMonitor {
 
     private void startPollers(boolean inherited) {
         Catalog catalog = control.getCatalog();
-        progressByTable.values().removeIf(progress -> !isCurrent(catalog, progress));
+        progressByTable.values().removeIf(progress -> !progress.isCurrent(catalog));
         for (StreamEntry stream : catalog.streams().values()) {
             String table = stream.table().name();
             if (stream.timing().idleTimeoutNanos() != null && !pollersByTable.containsKey(table)) {
@@ -76,16 +74,11 @@ public final class IdleMonitor {
         }
     }
 
-    private static boolean isCurrent(Catalog catalog, StreamProgress progress) {
-        StreamEntry latest = catalog.streams().get(progress.getStream().table().name());
-        return latest != null && latest.topicId().equals(progress.getStream().topicId());
-    }
-
     private StreamProgress observeStream(String table) {
         Catalog catalog = control.getCatalog();
         StreamProgress progress = progressByTable.compute(
                 table,
-                (_, known) -> known != null && isCurrent(catalog, known)
+                (_, known) -> known != null && known.isCurrent(catalog)
                         ? known
                         : new StreamProgress(catalog.getStream(table), log, term));
         progress.observeReaders(catalog, control.getStatus());
@@ -124,7 +117,7 @@ public final class IdleMonitor {
         /** Returns false if the stream has been dropped or replaced, or has no timeout any more. */
         private boolean tryObserveReaders() {
             Catalog catalog = control.getCatalog();
-            if (!isCurrent(catalog, progress)
+            if (!progress.isCurrent(catalog)
                     || catalog.getStream(table).timing().idleTimeoutNanos() == null) {
                 return false;
             }
@@ -234,28 +227,14 @@ public final class IdleMonitor {
                             term);
         }
 
-        /** Unless the end is confirmed under the hold, a reader may have accepted a record that the advance makes late. */
         private CompletableFuture<Catalog> recordAdvances(List<SourcePoint> advances, @Nullable Long idleDelayNanos) {
-            StreamEntry stream = progress.getStream();
-            List<Integer> dataflowIds = control.getCatalog().listDataflows(table).stream()
-                    .map(DataflowEntry::id)
-                    .toList();
             var heldMillis = new AtomicLong(term.getElapsedMillis());
-            ClusterControl.Update confirmation = (catalog, _) -> {
-                heldMillis.set(term.getElapsedMillis());
-                return log.listOffsets(stream.table().topic()).thenApply(latest -> {
-                    List<SourcePoint> confirmed = advances.stream()
-                            .filter(point -> point.offset()
-                                    == latest.get(point.partition()).end())
-                            .toList();
-                    boolean sameTable = dataflowIds.stream()
-                            .anyMatch(id -> catalog.dataflows().containsKey(id));
-                    return sameTable
-                            ? List.of(new CatalogChange.AdvanceWatermarks(table, confirmed, idleDelayNanos))
-                            : List.of();
-                });
-            };
-            return control.updateCatalog(new ClusterControl.Hold.Readers(table), confirmation)
+            return new AdvanceRecorder(control, log)
+                    .recordAdvances(
+                            progress.getStream(),
+                            advances,
+                            idleDelayNanos,
+                            () -> heldMillis.set(term.getElapsedMillis()))
                     .whenCompleteAsync((_, _) -> deferNextUpdate(term.getElapsedMillis() - heldMillis.get()), term);
         }
 

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The leader's view of one stream that has an {@code 'idle-timeout'}, or shares a dataflow with such a stream. */
+/** The leader's view of the readers and the silent partitions of one stream. */
 final class StreamProgress {
     private final IdlePartitions partitions;
     private final EndWatermarks ends;
@@ -53,6 +53,16 @@ final class StreamProgress {
 
     StreamEntry getStream() {
         return stream;
+    }
+
+    /** Returns false if the stream has been dropped, or has another topic. */
+    boolean isCurrent(Catalog catalog) {
+        StreamEntry latest = catalog.streams().get(stream.table().name());
+        return latest != null && latest.topicId().equals(stream.topicId());
+    }
+
+    List<SourcePoint> getReachedPoints() {
+        return reached;
     }
 
     IdlePartitions getPartitions() {

@@ -149,7 +149,6 @@ class ReplayedFeedTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N231", message = "windows whose time has passed")
     void closesTheWindowsOfFutureRecordsOnceTheirTimeHasPassed() {
         startClusterWithoutQuery("off");
         execute(COUNTS);
@@ -158,6 +157,41 @@ class ReplayedFeedTest extends ClusterFixture {
         simulator.runFor(120_000);
 
         assertThat(readResults("counts")).as("windows whose time has passed").hasSize(3);
+        assertOutputEqualsReference();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000})
+    void makesNoPunctualRecordLateAfterFutureRecords(int leaderClockErrorMillis) {
+        startClusterWithoutQuery("off");
+        execute(COUNTS);
+        appendRows(originMillis + 10_000, 350);
+        simulator.runFor(2000);
+        cluster.getProcess("coordinator").setClockErrorMillis(leaderClockErrorMillis);
+
+        simulator.runFor(originMillis + 24_000 - simulator.getEpochMillis());
+        assertThat(readResults("counts")).containsExactly(COMPLETE_WINDOW);
+        runLiveFeed(5000);
+
+        assertThat(countRecords("bullpen.late.events")).isZero();
+        assertOutputEqualsReference();
+    }
+
+    @Test
+    void recordsNoAdvanceWhileAFastProducerRunsOrAfterItsLastTime() {
+        startClusterWithoutQuery("off");
+        execute(COUNTS);
+        for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis += 100) {
+            appendRows(simulator.getEpochMillis() + 3000, 1);
+            simulator.runFor(100);
+        }
+        assertThat(getCatalog().getStream("events").advances()).isEmpty();
+        simulator.runFor(8000);
+        var advances = getCatalog().getStream("events").advances();
+
+        simulator.runFor(20_000);
+
+        assertThat(getCatalog().getStream("events").advances()).isNotEmpty().isEqualTo(advances);
     }
 
     @Test
