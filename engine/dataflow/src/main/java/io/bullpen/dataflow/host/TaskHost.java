@@ -8,6 +8,7 @@ import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.BlobStore;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,9 @@ public interface TaskHost {
     long getClusterNanos();
 
     PlanCache getPlanCache();
+
+    /** Returns the queue for all work of {@code task} whose duration grows with rows, state or the number of queries. */
+    WorkQueue getWorkQueue(TaskId task);
 
     /** Returns a store for one task, which draws on the worker's memory and disk. */
     PageStore openPageStore();

@@ -26,6 +26,7 @@ import io.bullpen.environment.CpuSample;
 import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.state.DiskAccount;
 import io.bullpen.state.MemoryAccount;
@@ -61,6 +62,7 @@ public final class Worker implements AutoCloseable {
     private final NodeEnvironment environment;
     private final CpuMeter cpuMeter;
     private final TaskThreads taskThreads;
+    private final WorkPools workPools;
     private final Scope scope;
     private final CatalogLog catalogLog;
     private final LeaderVerifier leaderVerifier;
@@ -112,6 +114,7 @@ public final class Worker implements AutoCloseable {
         this.environment = environment;
         this.cpuMeter = cpuMeter;
         taskThreads = new TaskThreads(threadCount, threadFactory.andThen(cpuMeter::meterThread));
+        workPools = new WorkPools(threadCount, threadFactory.andThen(cpuMeter::meterThread));
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
@@ -166,6 +169,7 @@ public final class Worker implements AutoCloseable {
                 entry.getValue().stop();
                 tasks.remove(entry.getKey());
                 taskThreads.releaseThread(entry.getKey());
+                workPools.releaseQueue(entry.getKey());
             }
         }
         failures.values().removeIf(failure -> !catalog.hasCopy(failure.dataflowId(), failure.generation()));
@@ -204,6 +208,7 @@ public final class Worker implements AutoCloseable {
             if (isOwnSlot(generation.tasks().get(index)) && !tasks.containsKey(id)) {
                 LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
                 PriorityScheduler thread = taskThreads.assignThread(id, generation);
+                workPools.assignQueue(id, generation.active(), dataflow.primary());
                 Task task = new Task(
                         id,
                         dataflow.withGeneration(generation),
@@ -469,6 +474,11 @@ public final class Worker implements AutoCloseable {
         @Override
         public PlanCache getPlanCache() {
             return planCache;
+        }
+
+        @Override
+        public WorkQueue getWorkQueue(TaskId task) {
+            return workPools.getQueue(task);
         }
 
         @Override

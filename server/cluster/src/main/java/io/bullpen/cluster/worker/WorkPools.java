@@ -1,0 +1,55 @@
+package io.bullpen.cluster.worker;
+
+import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.WorkPool;
+import io.bullpen.environment.WorkQueue;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Gives each generation on this worker a queue of work items. Active generations share a pool, in which catch-up dataflows have a
+ * low weight. A standby takes the second pool, so that the operating system preempts it while it restores and catches up.
+ */
+final class WorkPools {
+    private final List<WorkPool> pools;
+
+    /** The key is the first task of the generation. */
+    private final Map<TaskId, Assignment> assignments = new ConcurrentHashMap<>();
+
+    private record Assignment(WorkPool pool, WorkQueue queue) {}
+
+    /** {@code threadFactory} takes the name of a thread. */
+    WorkPools(int threadCount, Function<String, Scheduler> threadFactory) {
+        pools = Stream.of(0, threadCount)
+                .map(first -> new WorkPool(IntStream.range(first, first + threadCount)
+                        .mapToObj(number -> threadFactory.apply("work-" + number))
+                        .toList()))
+                .toList();
+    }
+
+    void assignQueue(TaskId task, boolean active, boolean primary) {
+        Comparator<WorkPool> load = Comparator.comparingLong(pool -> assignments.values().stream()
+                .filter(assignment -> assignment.pool().equals(pool))
+                .count());
+        WorkPool pool = active ? Collections.max(pools, load) : Collections.min(pools, load);
+        int weight = primary ? WorkPool.FOREGROUND_WEIGHT : WorkPool.BACKGROUND_WEIGHT;
+        assignments.putIfAbsent(task.withIndex(0), new Assignment(pool, pool.createQueue(weight)));
+    }
+
+    /** Any thread may call this method. A task that has been stopped can still ask, and gets a queue of low weight. */
+    WorkQueue getQueue(TaskId task) {
+        Assignment assignment = assignments.get(task.withIndex(0));
+        return assignment == null ? pools.getFirst().createQueue(WorkPool.BACKGROUND_WEIGHT) : assignment.queue();
+    }
+
+    void releaseQueue(TaskId task) {
+        assignments.remove(task.withIndex(0));
+    }
+}
