@@ -3,6 +3,7 @@ package io.bullpen.cli;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.cli.option.TableAccessOption;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.reference.verification.LiveFeed;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
@@ -51,6 +52,12 @@ final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "The seed of the sample. Default: random.")
     private @Nullable Long seed;
 
+    @Option(
+            names = "--follow",
+            paramLabel = "SILENCE",
+            description = "Compare beside a running feed, until no source has grown for this long.")
+    private @Nullable Duration maxSilence;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         VerificationOptions options =
@@ -62,7 +69,14 @@ final class VerifyCommand implements Callable<Integer> {
                     Objects.requireNonNullElse(seed, new SplittableRandom().nextLong()));
         }
         try (LogService log = kafka.connectRoutingLog(tableAccess)) {
-            VerificationReport report = OutputVerifier.verifyOutput(log, kafka.getNamespace(), options);
+            Duration limit = maxSilence;
+            VerificationReport report = limit == null
+                    ? OutputVerifier.verifyOutput(log, kafka.getNamespace(), options)
+                    : OutputVerifier.followOutput(
+                            log,
+                            kafka.getNamespace(),
+                            options,
+                            LiveFeed.pollUntil(silence -> silence.compareTo(limit) >= 0));
             command.commandLine().getOut().println(report.formatText());
             return report.isSuccess() ? 0 : 1;
         }

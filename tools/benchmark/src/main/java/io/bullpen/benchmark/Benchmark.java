@@ -6,7 +6,6 @@ import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.kafka.KafkaLogService;
-import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationReport;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -34,7 +34,9 @@ public record Benchmark(
     public Report runWorkload(BenchmarkSettings settings, Consumer<String> progress)
             throws SQLException, IOException, InterruptedException {
         try (KafkaLogService log = kafka.openLog(SOURCE_COMPRESSION)) {
-            createSources(log, settings);
+            if (settings.isPrimary()) {
+                createSources(log, settings);
+            }
             if (settings.comparesStrategies()) {
                 return new StrategyComparison(this, settings, log, progress)
                         .compareStrategies(describeConditions(settings));
@@ -44,8 +46,7 @@ public record Benchmark(
 
             progress.accept("Comparing the output with the reference");
             Instant verificationStart = Instant.now();
-            VerificationReport verification = OutputVerifier.verifyOutput(
-                    log, kafka.namespace(), settings.chooseVerification().withQueries(run.getRetainedQueryNames()));
+            VerificationReport verification = run.awaitVerification();
             progress.accept(verification.formatText());
             progress.accept("Verification took %d s"
                     .formatted(
@@ -130,6 +131,18 @@ public record Benchmark(
         if (feed.stream().kind().hasSymbol()) {
             all.put("symbols", feed.symbols().names().size());
         }
+        if (settings.hasOtherInstances()) {
+            all.put(
+                    "instance",
+                    "%d of %d"
+                            .formatted(
+                                    feed.parallelism().instanceIndex(),
+                                    feed.parallelism().instanceCount()));
+        }
+        Optional.ofNullable(settings.history()).ifPresent(history -> {
+            all.put("history_ms", history.duration().toMillis());
+            all.put("history_rate", history.rate());
+        });
         all.put("seed", feed.seed());
         all.putAll(conditions);
         return all;

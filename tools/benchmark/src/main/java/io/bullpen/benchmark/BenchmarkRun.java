@@ -2,10 +2,13 @@ package io.bullpen.benchmark;
 
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Schedule;
 import io.bullpen.kafka.KafkaLogService;
 import io.bullpen.reference.verification.QuerySample;
+import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.sql.Statement;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -31,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,9 @@ final class BenchmarkRun {
     /** How far the last watermark lies after the feed, so that verification covers long windows too. */
     private static final Duration FINAL_ADVANCE = Duration.ofHours(1);
 
+    /** The other instances connect this long before the feed starts. */
+    private static final Duration JOIN_TIME = Duration.ofSeconds(5);
+
     private final BenchmarkSettings settings;
     private final KafkaLogService log;
     private final KafkaTarget kafka;
@@ -51,10 +58,12 @@ final class BenchmarkRun {
     private final Consumer<String> progress;
     private final Set<String> ownQueryNames;
     private final Sampler sampler;
+    private final RunVerification verification;
     private final ActivitySampler activity;
     private final List<CompletableFuture<MemoryProbe>> memoryProbes = new ArrayList<>();
     private final SortedMap<Duration, String> pendingStatements;
     private List<String> retainedQueryNames;
+    private long initialRecordCount;
     private boolean hasKilledWorker;
     private @Nullable Histogram floorLatenciesMillis;
     private @Nullable LatencyRecorder latency;
@@ -70,6 +79,7 @@ final class BenchmarkRun {
         this.settings = settings;
         this.log = log;
         this.kafka = kafka;
+        verification = new RunVerification(log, kafka.namespace(), settings);
         activity = new ActivitySampler(cluster);
         this.cluster = cluster;
         this.processes = processes;
@@ -82,8 +92,7 @@ final class BenchmarkRun {
 
     /** Measures from the end of the warm-up to the end of the feed. Rows that arrive later still count for latency. */
     Measurements runPaced() throws SQLException, IOException, InterruptedException {
-        Duration creationTime = createQueries();
-        awaitWarmWorkers();
+        Duration creationTime = preparePacedFeed();
         List<String> createdNames = settings.workload().parseQueries().stream()
                 .map(Statement.CreateQuery::name)
                 .toList();
@@ -92,27 +101,34 @@ final class BenchmarkRun {
                         .filter(query -> query.endNanos() == QueryEntry.NO_END)
                         .filter(query -> createdNames.contains(query.query().name()))
                         .toList();
+        if (queries.size() < Set.copyOf(createdNames).size() && !settings.isPrimary()) {
+            throw new BenchmarkException("instance 0 has created only %d of %d queries; pass a later --start"
+                    .formatted(queries.size(), createdNames.size()));
+        }
+        initialRecordCount = countSourceRecords();
         try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
             try (ResultConsumerGroup results = new ResultConsumerGroup(log, drawConsumedQueries(queries), latency);
-                    var _ = new ResultTruncator(log, drawTruncatedTopics(queries));
-                    KafkaFloor floor = new KafkaFloor(kafka, log)) {
+                    var _ = new TopicTruncator(
+                            log,
+                            drawTruncatedTopics(queries),
+                            Objects.requireNonNullElse(settings.retention(), BenchmarkSettings.MIN_RETENTION))) {
                 consumer = results;
-                floorLatenciesMillis = floor.getLatenciesMillis();
+                if (settings.retention() != null) {
+                    verification.followFeed(listVerifiedQueryNames());
+                }
+                if (settings.isPrimary()) {
+                    superviseFeed(generator, warmUpEnd);
+                }
                 while (!generator.getCompletion().isDone()) {
-                    floor.setRecording(Instant.now().isAfter(warmUpEnd));
                     takeSample(generator);
-                    killWorkerIfDue(generator.getStart());
-                    probeMemoryIfDue(generator.getStart());
-                    executeDueStatements(generator.getStart());
                     Thread.sleep(SAMPLE_INTERVAL);
                 }
-                floor.setRecording(false);
                 generator.getCompletion().join();
-                cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
-                awaitOutput(generator, generator.getEnd());
+                awaitOtherInstances();
+                closeOutput(generator, generator.getEnd());
                 results.drainResults();
             }
             return finishRun(
@@ -125,23 +141,26 @@ final class BenchmarkRun {
     /** Measures from the creation of the queries to the commit of the last row. */
     Measurements runPreloaded() throws SQLException, IOException, InterruptedException {
         try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
-            while (!generator.getCompletion().isDone()) {
-                generator
-                        .getCompletion()
-                        .copy()
-                        .completeOnTimeout(null, 2, TimeUnit.SECONDS)
-                        .join();
-                progress.accept(String.format(
-                        Locale.ROOT,
-                        "Preloaded %,d events",
-                        generator.getProgress().getTradeCount()));
-            }
-            generator.getCompletion().join();
-            cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
-            Duration creationTime = createQueries();
-            awaitOutput(generator, generator.getEnd());
-            return finishRun(generator, creationTime, _ -> true);
+            return finishRun(generator, processPreloadedFeed(generator), _ -> true);
         }
+    }
+
+    /** Returns the time that the creation of the queries took. */
+    private Duration processPreloadedFeed(Generator generator) throws SQLException, InterruptedException {
+        while (!generator.getCompletion().isDone()) {
+            generator
+                    .getCompletion()
+                    .copy()
+                    .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+                    .join();
+            progress.accept(String.format(
+                    Locale.ROOT, "Preloaded %,d events", generator.getProgress().getTradeCount()));
+        }
+        generator.getCompletion().join();
+        cluster.advanceWatermarks(settings.workload().streams(), generator.getEnd());
+        Duration creationTime = createQueries();
+        awaitOutput(generator, generator.getEnd());
+        return creationTime;
     }
 
     /** Reports where the time within {@code interval} went. */
@@ -162,17 +181,24 @@ final class BenchmarkRun {
         report.moveToEnd("headline");
     }
 
+    VerificationReport awaitVerification() throws SQLException {
+        return verification.awaitReport(listVerifiedQueryNames());
+    }
+
     /** Returns the queries to verify, whose results are all still in the log. */
-    List<String> getRetainedQueryNames() throws SQLException {
+    private List<String> listVerifiedQueryNames() throws SQLException {
         List<String> names = new ArrayList<>(retainedQueryNames);
         if (names.isEmpty()) {
             cluster.visitQueries(ownQueryNames::contains, row -> names.add(row.getString("name")));
         }
-        return names;
+        return settings.selectOwnQueries(names);
     }
 
     private List<QueryEntry> drawConsumedQueries(Collection<QueryEntry> queries) {
+        List<String> ownNames = settings.selectOwnQueries(
+                queries.stream().map(entry -> entry.query().name()).toList());
         List<QueryEntry> shuffled = new ArrayList<>(queries);
+        shuffled.removeIf(entry -> !ownNames.contains(entry.query().name()));
         Collections.shuffle(shuffled);
         return shuffled.stream()
                 .limit(Objects.requireNonNullElse(settings.latencyQueryCount(), queries.size()))
@@ -180,6 +206,13 @@ final class BenchmarkRun {
     }
 
     private List<String> drawTruncatedTopics(Collection<QueryEntry> queries) {
+        if (settings.retention() != null && settings.isPrimary()) {
+            return Stream.concat(
+                            settings.feeds().stream()
+                                    .map(feed -> feed.destination().topic()),
+                            streamOwnTopics(queries.stream()))
+                    .toList();
+        }
         if (!settings.truncatesResults()) {
             return List.of();
         }
@@ -194,12 +227,74 @@ final class BenchmarkRun {
                         .stream()
                         .map(entry -> entry.query().name())
                         .toList();
-        return queries.stream()
-                .filter(entry -> !retainedQueryNames.contains(entry.query().name()))
-                // A topic that the option 'topic' names belongs to the user.
-                .filter(entry -> !entry.options().containsKey("topic"))
-                .map(QueryEntry::topic)
+        return streamOwnTopics(queries.stream()
+                        .filter(entry ->
+                                !retainedQueryNames.contains(entry.query().name())))
                 .toList();
+    }
+
+    /** A topic that the option {@code 'topic'} names belongs to the user. */
+    private static Stream<String> streamOwnTopics(Stream<QueryEntry> queries) {
+        return queries.filter(entry -> !entry.options().containsKey("topic")).map(QueryEntry::topic);
+    }
+
+    /** Returns the time that the creation of the queries took. */
+    private Duration preparePacedFeed() throws SQLException, InterruptedException {
+        Instant start = settings.getFeed().schedule().start();
+        if (!settings.isPrimary()) {
+            Thread.sleep(Duration.between(
+                    Instant.now(), Objects.requireNonNull(start).minus(JOIN_TIME)));
+            return Duration.ZERO;
+        }
+        Duration creationTime;
+        Schedule history = settings.history();
+        if (history == null) {
+            creationTime = createQueries();
+        } else {
+            List<FeedOptions> feeds = settings.feeds().stream()
+                    .map(feed -> feed.withSchedule(history))
+                    .toList();
+            try (Generator generator = Generator.start(feeds, log::openAppender)) {
+                creationTime = processPreloadedFeed(generator);
+            }
+        }
+        awaitWarmWorkers();
+        if (settings.hasOtherInstances() && Instant.now().isAfter(Objects.requireNonNull(start))) {
+            throw new BenchmarkException(
+                    "the cluster was ready only at %s; pass a later --start than %s".formatted(Instant.now(), start));
+        }
+        return creationTime;
+    }
+
+    private void superviseFeed(Generator generator, Instant warmUpEnd)
+            throws SQLException, IOException, InterruptedException {
+        try (KafkaFloor floor = new KafkaFloor(kafka, log)) {
+            floorLatenciesMillis = floor.getLatenciesMillis();
+            while (!generator.getCompletion().isDone()) {
+                floor.setRecording(Instant.now().isAfter(warmUpEnd));
+                takeSample(generator);
+                killWorkerIfDue(generator.getStart());
+                probeMemoryIfDue(generator.getStart());
+                executeDueStatements(generator.getStart());
+                Thread.sleep(SAMPLE_INTERVAL);
+            }
+            floor.setRecording(false);
+        }
+    }
+
+    /** An instance that is behind its schedule writes without a pause. */
+    private void awaitOtherInstances() throws InterruptedException {
+        for (long count = -1; settings.hasOtherInstances() && count != countSourceRecords(); ) {
+            count = countSourceRecords();
+            Thread.sleep(SAMPLE_INTERVAL.multipliedBy(4));
+        }
+    }
+
+    private long countSourceRecords() {
+        return settings.feeds().stream()
+                .flatMap(feed -> log.listOffsets(feed.destination().topic()).join().stream())
+                .mapToLong(OffsetRange::end)
+                .sum();
     }
 
     private void killWorkerIfDue(Instant feedStart) throws SQLException {
@@ -268,7 +363,9 @@ final class BenchmarkRun {
                 new FeedTimeline(
                         generator.getStart(),
                         settings.feeds().stream().map(FeedOptions::schedule).toList(),
-                        generator.getProgress().getTradeCount()),
+                        settings.hasOtherInstances()
+                                ? countSourceRecords() - initialRecordCount
+                                : generator.getProgress().getTradeCount()),
                 samples,
                 Optional.ofNullable(latency).flatMap(LatencyRecorder::summarizeLatency),
                 generator.getProgress().getMaxLagMillis(),
@@ -281,9 +378,15 @@ final class BenchmarkRun {
                 processes.readWorkerMebibytes("VmHWM"),
                 memoryProbes.stream().map(CompletableFuture::join).toList());
         Instant finalWatermark = generator.getEnd().plus(FINAL_ADVANCE);
-        cluster.advanceWatermarks(settings.workload().streams(), finalWatermark);
-        awaitOutput(generator, finalWatermark);
+        closeOutput(generator, finalWatermark);
         return measurements;
+    }
+
+    private void closeOutput(Generator generator, Instant watermark) throws SQLException, InterruptedException {
+        if (settings.isPrimary()) {
+            cluster.advanceWatermarks(settings.workload().streams(), watermark);
+        }
+        awaitOutput(generator, watermark);
     }
 
     private void awaitOutput(Generator generator, Instant watermark) throws SQLException, InterruptedException {
@@ -301,9 +404,11 @@ final class BenchmarkRun {
     }
 
     private Sample takeSample(Generator generator) throws SQLException {
-        long sentCount = IntStream.range(0, settings.getFeed().destination().partitionCount())
-                .mapToLong(generator.getProgress()::getRecordCount)
-                .sum();
+        long sentCount = settings.hasOtherInstances()
+                ? countSourceRecords()
+                : IntStream.range(0, settings.getFeed().destination().partitionCount())
+                        .mapToLong(generator.getProgress()::getRecordCount)
+                        .reduce(initialRecordCount, Long::sum);
         Sample sample = sampler.takeSample(sentCount, consumer == null ? 0 : consumer.getCpuSeconds());
         activity.pollIfDue();
         List<Sample> samples = sampler.getSamples();

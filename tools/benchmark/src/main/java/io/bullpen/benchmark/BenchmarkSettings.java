@@ -1,16 +1,20 @@
 package io.bullpen.benchmark;
 
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Schedule;
+import io.bullpen.generator.options.Sharding;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param workerKillTime when, after the start of a paced feed, an active worker gets SIGKILL; null for never
  * @param memoryProbeTimes when, after the start of a paced feed, the live heap of the workers is measured
  * @param statementsByTime the SQL to execute at times after the start of a paced feed
+ * @param retention how long the sources and results are kept, which the run then verifies beside its feed; null to keep them
+ * @param history a preloaded feed that precedes the paced one, or null
  */
 public record BenchmarkSettings(
         Workload workload,
@@ -38,7 +44,12 @@ public record BenchmarkSettings(
         @Nullable Duration workerKillTime,
         List<Duration> memoryProbeTimes,
         Map<Duration, String> statementsByTime,
-        boolean comparesStrategies) {
+        boolean comparesStrategies,
+        @Nullable Duration retention,
+        @Nullable Schedule history) {
+    /** Records stay for at least this long, so the latency consumer has read them. */
+    static final Duration MIN_RETENTION = Duration.ofSeconds(20);
+
     private static final Duration MAX_UNTRUNCATED_DURATION = Duration.ofMinutes(3);
     private static final long MAX_UNTRUNCATED_EVENT_COUNT = 250_000_000;
     private static final long REFERENCE_QUERY_EVENTS_PER_CORE = 200_000_000;
@@ -57,6 +68,22 @@ public record BenchmarkSettings(
         }
         if (comparesStrategies && feed.schedule().paced()) {
             throw new IllegalArgumentException("--compare-strategies reads one log repeatedly; pass --preload");
+        }
+        if (!feed.schedule().paced()
+                && (retention != null || history != null || feed.parallelism().instanceCount() > 1)) {
+            throw new IllegalArgumentException(
+                    "--retention, --history and --instances need a paced feed; omit --preload");
+        }
+        if (retention != null && retention.compareTo(MIN_RETENTION) < 0) {
+            throw new IllegalArgumentException("--retention is %d s; expected at least %d s"
+                    .formatted(retention.toSeconds(), MIN_RETENTION.toSeconds()));
+        }
+        int queryCount =
+                verifiedQueryNames.isEmpty() ? workload.queryStatements().size() : verifiedQueryNames.size();
+        if (feed.parallelism().instanceCount() > Math.max(1, queryCount)) {
+            throw new IllegalArgumentException(
+                    "--instances is %d, but each instance needs one of the %d queries to verify"
+                            .formatted(feed.parallelism().instanceCount(), queryCount));
         }
         if (feed.schedule().paced() && warmUp.compareTo(feed.schedule().duration()) >= 0) {
             throw new IllegalArgumentException(
@@ -80,6 +107,25 @@ public record BenchmarkSettings(
         return feeds.getFirst();
     }
 
+    /** Returns true for the instance that changes the cluster. The others only write, time and verify their parts. */
+    boolean isPrimary() {
+        return getFeed().parallelism().instanceIndex() == 0;
+    }
+
+    boolean hasOtherInstances() {
+        return getFeed().parallelism().instanceCount() > 1;
+    }
+
+    /** Returns this instance's part of {@code queryNames}. */
+    List<String> selectOwnQueries(Collection<String> queryNames) {
+        List<String> sorted = queryNames.stream().distinct().sorted().toList();
+        Sharding sharding = getFeed().parallelism();
+        return IntStream.range(0, sorted.size())
+                .filter(index -> index % sharding.instanceCount() == sharding.instanceIndex())
+                .mapToObj(sorted::get)
+                .toList();
+    }
+
     /** Returns the names of the queries that the workload and {@code statementsByTime} create. */
     List<String> listQueryNames() {
         return Stream.concat(workload.queryStatements().stream(), statementsByTime.values().stream())
@@ -93,6 +139,8 @@ public record BenchmarkSettings(
     /** Returns true if the run draws its queries at the start, and keeps the results of those alone. */
     boolean truncatesResults() {
         return getFeed().schedule().paced()
+                && retention == null
+                && !hasOtherInstances()
                 && (getFeed().schedule().duration().compareTo(MAX_UNTRUNCATED_DURATION) > 0
                         || countEvents() > MAX_UNTRUNCATED_EVENT_COUNT);
     }
@@ -107,7 +155,7 @@ public record BenchmarkSettings(
                 sampledQueryCount, Math.clamp(affordableCount, MIN_SAMPLED_QUERY_COUNT, Integer.MAX_VALUE));
     }
 
-    /** Draws the seed of a sample only now, when the output is complete, so the engine cannot know it. */
+    /** Draws the seed of a sample, which the engine cannot know. */
     VerificationOptions chooseVerification() {
         double fraction = Objects.requireNonNullElse(
                 keyFraction, countEvents() > MAX_EVENT_COUNT_FOR_ALL_KEYS ? LONG_FEED_KEY_FRACTION : 1);
@@ -118,6 +166,8 @@ public record BenchmarkSettings(
     }
 
     private long countEvents() {
-        return getFeed().schedule().rate() * getFeed().schedule().duration().toSeconds();
+        return Stream.concat(Stream.of(getFeed().schedule()), Stream.ofNullable(history))
+                .mapToLong(schedule -> schedule.rate() * schedule.duration().toSeconds())
+                .sum();
     }
 }

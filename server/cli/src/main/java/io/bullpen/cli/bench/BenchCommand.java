@@ -9,13 +9,14 @@ import io.bullpen.benchmark.Workload;
 import io.bullpen.cli.client.SqlConnections;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.generate.FeedArguments;
+import io.bullpen.cli.generate.InstanceOptions;
 import io.bullpen.cli.local.ClusterTopology;
 import io.bullpen.cli.local.LocalCluster;
 import io.bullpen.cli.option.TopologyOptions;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
 import io.bullpen.generator.options.Layout;
-import io.bullpen.generator.options.Sharding;
+import io.bullpen.generator.options.Schedule;
 import io.bullpen.plan.table.StreamTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -117,6 +118,21 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Execute a statement this long into a paced feed. Repeatable.")
     private Map<Duration, String> statementsByTime = new TreeMap<>();
 
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "Verify beside a paced feed, and delete source records and results after this time.")
+    private @Nullable Duration retention;
+
+    @Option(
+            names = "--history",
+            paramLabel = "DURATION",
+            description = "Build state from this much preloaded event time before a paced feed.")
+    private @Nullable Duration historyDuration;
+
+    @Option(names = "--history-rate", paramLabel = "N", description = "Its events per second. Default: --rate.")
+    private @Nullable Long historyRate;
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean json;
 
@@ -140,6 +156,9 @@ public final class BenchCommand implements Callable<Integer> {
     private int generatorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     @Mixin
+    private InstanceOptions instances = new InstanceOptions();
+
+    @Mixin
     private FeedArguments feedArguments = new FeedArguments();
 
     @Override
@@ -159,6 +178,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (sqlUrl != null) {
             return runOnRemoteCluster(sqlUrl, settings, progress);
+        }
+        if (settings.feeds().getFirst().parallelism().instanceCount() > 1) {
+            throw new CommandException("--instances needs one cluster for all of them; pass --url or --data-dir");
         }
         try (TemporaryCluster cluster = new TemporaryCluster()) {
             progress.accept("Starting a temporary cluster");
@@ -185,7 +207,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private BenchmarkSettings readSettings() throws IOException {
         SequencedMap<StreamTable, FeedOptions> feeds =
-                feedArguments.buildOptions(Sharding.ofThreads(generatorThreadCount));
+                feedArguments.buildOptions(instances.createSharding(generatorThreadCount));
         Map<String, String> queryOptions = new TreeMap<>();
         if (queryStart != null) {
             queryOptions.put("start", queryStart);
@@ -199,7 +221,8 @@ public final class BenchCommand implements Callable<Integer> {
                 stream -> describeStream(Objects.requireNonNull(feeds.get(stream))),
                 queryOptions);
         feeds.keySet().retainAll(workload.streams());
-        Duration duration = feeds.firstEntry().getValue().schedule().duration();
+        Schedule schedule = feeds.firstEntry().getValue().schedule();
+        Duration duration = schedule.duration();
         Duration defaultWarmUp = Collections.min(List.of(duration.dividedBy(3), MAX_DEFAULT_WARM_UP));
         return new BenchmarkSettings(
                 workload,
@@ -212,7 +235,12 @@ public final class BenchCommand implements Callable<Integer> {
                 workerKillTime,
                 memoryProbeTimes,
                 statementsByTime,
-                comparesStrategies);
+                comparesStrategies,
+                retention,
+                historyDuration == null
+                        ? null
+                        : Schedule.ofPreloaded(
+                                Objects.requireNonNullElse(historyRate, schedule.rate()), historyDuration));
     }
 
     /** Returns the options of the table that reads {@code feed}. */

@@ -92,6 +92,18 @@ public final class DemoCommand implements Callable<Integer> {
         Workload workload =
                 Workload.readDirectory(directory, Path.of("standard.sql"), _ -> Map.of(), Map.of("format", "json"));
         return new BenchmarkSettings(
-                workload, List.of(feed), Duration.ZERO, List.of(), null, 1.0, null, null, List.of(), Map.of(), false);
+                workload,
+                List.of(feed),
+                Duration.ZERO,
+                List.of(),
+                null,
+                1.0,
+                null,
+                null,
+                List.of(),
+                Map.of(),
+                false,
+                null,
+                null);
     }
 }

@@ -3,7 +3,6 @@ package io.bullpen.cli.generate;
 import io.bullpen.cli.option.KafkaOptions;
 import io.bullpen.generator.Generator;
 import io.bullpen.generator.options.FeedOptions;
-import io.bullpen.generator.options.Sharding;
 import io.bullpen.kafka.KafkaLogService;
 import java.io.IOException;
 import java.util.List;
@@ -35,20 +34,13 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Threads that write each stream.")
     private int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-    @Option(
-            names = "--instances",
-            paramLabel = "N",
-            description = "Processes that share the feed. Give all the same --start.")
-    private int instanceCount = 1;
-
-    @Option(names = "--instance", paramLabel = "INDEX", description = "This process's index among them.")
-    private int instanceIndex;
+    @Mixin
+    private InstanceOptions instances = new InstanceOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<FeedOptions> streams =
-                List.copyOf(feed.buildOptions(new Sharding(instanceIndex, instanceCount, threadCount))
-                        .values());
+        List<FeedOptions> streams = List.copyOf(
+                feed.buildOptions(instances.createSharding(threadCount)).values());
         try (KafkaLogService log = kafka.connectLog()) {
             streams.forEach(stream -> Generator.createTopic(log, stream.destination(), Map.of()));
             try (Generator generator = Generator.start(streams, log::openAppender)) {

@@ -51,6 +51,19 @@ public record FeedOptions(
         }
     }
 
+    /** Returns this feed with {@code newSchedule}, for one instance. */
+    public FeedOptions withSchedule(Schedule newSchedule) {
+        return new FeedOptions(
+                seed,
+                newSchedule,
+                symbols,
+                trades,
+                disorder,
+                destination,
+                Sharding.ofThreads(parallelism.threadCount()),
+                stream);
+    }
+
     /** Returns the column that takes the role of the symbol, unless this is a feed of trades or no column can. */
     public Optional<ColumnModel> findKeyColumn() {
         return stream.columns().stream().filter(ColumnModel::canBeKey).findFirst();

@@ -69,6 +69,11 @@ public final class MergedScan implements AutoCloseable {
         }
     }
 
+    /** Must precede the first batch. */
+    public void setExtender(OrderedScan.Extender extender) {
+        inputs.forEach(input -> input.scan.setExtender(extender));
+    }
+
     /** Returns the next batch, or null after the last one. */
     public @Nullable Batch readBatch() {
         Optional<Input> next = findLowest(input -> !input.finished);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,13 +29,14 @@ public final class OrderedScan implements AutoCloseable {
     private static final int FETCH_WAIT_MILLIS = 100;
     private static final int MAX_EMPTY_FETCH_COUNT = 1200;
 
-    private final SourceSnapshot source;
     private final TopicCursor cursor;
 
     private final Parallelism parallelism;
     private final List<PartitionBuffer> partitions = new ArrayList<>();
     private final Deque<Batch> batches = new ArrayDeque<>();
     private @Nullable Supplier<List<Batch>> nextRound;
+    private SourceSnapshot source;
+    private @Nullable Extender extender;
     private boolean finished;
     private int emptyFetchCount;
 
@@ -44,6 +46,13 @@ public final class OrderedScan implements AutoCloseable {
      * @param excludedRecords the late and rejected records that were read since the previous batch
      */
     public record Batch(List<EventRow> rows, long watermarkNanos, List<RecordOutcome.Excluded> excludedRecords) {}
+
+    /** Supplies the input of a live feed. */
+    @FunctionalInterface
+    public interface Extender {
+        /** Returns a snapshot that includes {@code source}, possibly after a wait, or nothing if {@code source} is the last. */
+        Optional<SourceSnapshot> extendSource(SourceSnapshot source);
+    }
 
     public OrderedScan(RecordStore store, SourceSnapshot source, SourceSelector selector, Parallelism parallelism) {
         this(store, source, selector, parallelism, Runtime.getRuntime().maxMemory() / 4);
@@ -63,6 +72,11 @@ public final class OrderedScan implements AutoCloseable {
                     selector,
                     Math.ceilDiv(maxBytes, source.ranges().size())));
         }
+    }
+
+    /** Must precede the first batch. */
+    void setExtender(Extender newExtender) {
+        extender = newExtender;
     }
 
     /** Returns the next batch, or null after the last one, whose watermark is the table watermark of the snapshot. */
@@ -101,11 +115,21 @@ public final class OrderedScan implements AutoCloseable {
         partitions.forEach(partition -> partition.rewindIfDue(cursor));
         List<Integer> unfinished = cursor.listUnfinishedPartitions(source.ranges());
         List<Integer> completed = cursor.listPartitions(index -> !unfinished.contains(index));
-        finished = unfinished.isEmpty();
-        if (!finished) {
-            fetchPartitions(unfinished, findMinimumWatermark(completed));
+        if (unfinished.isEmpty()) {
+            finished = !tryExtendSource();
+        } else {
+            fetchPartitions(unfinished, extender == null ? findMinimumWatermark(completed) : Long.MAX_VALUE);
         }
         return releaseRows(findMinimumWatermark(cursor.listPartitions(_ -> true)));
+    }
+
+    private boolean tryExtendSource() {
+        Optional<SourceSnapshot> later = extender == null ? Optional.empty() : extender.extendSource(source);
+        later.ifPresent(snapshot -> {
+            source = snapshot;
+            partitions.forEach(partition -> partition.extendSource(snapshot, cursor));
+        });
+        return later.isPresent();
     }
 
     /**

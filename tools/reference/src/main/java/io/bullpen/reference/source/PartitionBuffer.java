@@ -29,13 +29,9 @@ final class PartitionBuffer {
     private static final int MAX_CHECKED_KEY_COUNT = 1 << 14;
 
     private final StreamTable table;
-    private final SchemaHistory history;
     private final int partition;
-    private final long endOffset;
     private final SourceSelector selector;
-    private final SourceSnapshot source;
     private final DeferredRows deferredRows;
-    private final SourceDecoder sourceDecoder;
     private final List<EventRow> rows = new ArrayList<>();
     private final List<RecordOutcome.Excluded> excludedRecords = new ArrayList<>();
 
@@ -44,6 +40,10 @@ final class PartitionBuffer {
 
     private final boolean skipsRecords;
 
+    private SourceSnapshot source;
+    private SchemaHistory history;
+    private long endOffset;
+    private SourceDecoder sourceDecoder;
     private PartitionClassifier classifier;
     private long lastExcludedOffset = -1;
 
@@ -60,6 +60,16 @@ final class PartitionBuffer {
                 table, history, partition, source.advances(), source.arrivalBounds(), source.clockLeads());
         sourceDecoder = new SourceDecoder(table, history);
         skipsRecords = AvroScanner.canScan(table) && !selector.equals(SourceSelector.ALL_ROWS);
+    }
+
+    /** Continues with {@code later}, after {@code cursor} has passed the last record of the previous input. */
+    void extendSource(SourceSnapshot later, TopicCursor cursor) {
+        cursor.seekPartition(partition, endOffset);
+        source = later;
+        history = later.schemaHistory();
+        endOffset = later.ranges().get(partition).end();
+        classifier = classifier.continueWith(later);
+        sourceDecoder = new SourceDecoder(table, history);
     }
 
     long getWatermarkNanos() {

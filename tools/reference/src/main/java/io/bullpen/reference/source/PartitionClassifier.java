@@ -64,6 +64,20 @@ public final class PartitionClassifier {
                 .forEach(lead -> leadsByFirstOffset.put(lead.offsets().start(), lead));
     }
 
+    /** Returns a classifier of the further records, with the decisions of {@code source}. */
+    PartitionClassifier continueWith(SourceSnapshot source) {
+        var next = new PartitionClassifier(
+                table,
+                source.schemaHistory(),
+                partition,
+                source.advances(),
+                source.arrivalBounds(),
+                source.clockLeads());
+        next.watermarkNanos = watermarkNanos;
+        next.newestRowNanos = newestRowNanos;
+        return next;
+    }
+
     public long getWatermarkNanos() {
         return watermarkNanos;
     }

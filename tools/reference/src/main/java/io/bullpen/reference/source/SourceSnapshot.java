@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -104,6 +107,68 @@ public record SourceSnapshot(
                 stream.arrivalBounds(),
                 stream.listClockLeads(),
                 stream.schemaHistory());
+    }
+
+    /** Returns this input with the ends of {@code storedRanges}, and the decisions that {@code stream} has for its records. */
+    public SourceSnapshot extendTo(StreamEntry stream, List<OffsetRange> storedRanges) {
+        return new SourceSnapshot(
+                table,
+                IntStream.range(0, ranges.size())
+                        .mapToObj(index -> new OffsetRange(
+                                ranges.get(index).start(),
+                                Math.max(
+                                        ranges.get(index).end(),
+                                        storedRanges.get(index).end())))
+                        .toList(),
+                Stream.concat(advances.stream(), stream.advances().stream())
+                        .distinct()
+                        .toList(),
+                stream.arrivalBounds(),
+                stream.listClockLeads(),
+                stream.schemaHistory());
+    }
+
+    /** Returns true if the records of {@code earlier} that are still {@code retained} have the same advances, bounds and leads here. */
+    public boolean hasSameDecisions(SourceSnapshot earlier, List<OffsetRange> retained) {
+        return collectDecisions(earlier.ranges, retained).equals(earlier.collectDecisions(earlier.ranges, retained));
+    }
+
+    private Set<Decision> collectDecisions(List<OffsetRange> read, List<OffsetRange> retained) {
+        return Stream.of(
+                        advances.stream()
+                                .map(point -> new Decision(
+                                        "advance",
+                                        point.partition(),
+                                        point.offset(),
+                                        point.offset() + 1,
+                                        point.watermarkNanos())),
+                        arrivalBounds.stream()
+                                .map(bound -> new Decision(
+                                        "bound",
+                                        bound.partition(),
+                                        bound.offsets().start(),
+                                        bound.offsets().end(),
+                                        bound.timeNanos())),
+                        clockLeads.stream()
+                                .map(lead -> new Decision(
+                                        "lead",
+                                        lead.partition(),
+                                        lead.offsets().start(),
+                                        lead.offsets().end(),
+                                        lead.leadNanos())))
+                .flatMap(decisions -> decisions)
+                .map(decision -> decision.limitOffsets(
+                        retained.get(decision.partition).start(),
+                        read.get(decision.partition).end()))
+                .filter(decision -> decision.startOffset < decision.endOffset)
+                .collect(Collectors.toSet());
+    }
+
+    private record Decision(String kind, int partition, long startOffset, long endOffset, long nanos) {
+        Decision limitOffsets(long minOffset, long maxOffset) {
+            return new Decision(
+                    kind, partition, Math.max(startOffset, minOffset), Math.min(endOffset, maxOffset), nanos);
+        }
     }
 
     SourceSnapshot withRanges(List<OffsetRange> newRanges) {

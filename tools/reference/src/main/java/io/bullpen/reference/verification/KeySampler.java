@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class KeySampler {
     private static final int COUNTED_ROW_COUNT = 50_000;
 
+    /** The keys of a live feed are drawn as for one of this length, so that the reference can hold their rate. */
+    private static final long LIVE_FEED_SECONDS = 100;
+
     private final VerificationOptions.Sample sample;
     private final long recordCount;
     private final int sampledRowCount;
@@ -25,22 +28,26 @@ final class KeySampler {
 
     /**
      * The most frequent key of an unfiltered frame, or else of the first query with a key. Every query includes it,
-     * because its source rows are then decoded anyway.
+     * because its source rows are then decoded anyway. A live feed has none, since it may exceed the rate of one thread.
      */
     private final @Nullable String hotKey;
 
     KeySampler(VerificationContext context, List<SourceSnapshot> sources, List<QueryVersions> queries) {
         sample = Objects.requireNonNull(context.options().sample());
-        recordCount = sources.stream().mapToLong(SourceSnapshot::countRecords).sum();
+        long storedCount =
+                sources.stream().mapToLong(SourceSnapshot::countRecords).sum();
+        FeedFollower follower = context.follower();
+        recordCount = follower == null ? storedCount : LIVE_FEED_SECONDS * follower.getRecordsPerSecond();
         Map<String, List<EventRow>> rowsByTable = new HashMap<>();
         for (SourceSnapshot source : sources) {
             rowsByTable.put(source.table().name(), SourceSample.readRows(context.store(), source, (int)
-                    (COUNTED_ROW_COUNT * source.countRecords() / Math.max(1, recordCount))));
+                    (COUNTED_ROW_COUNT * source.countRecords() / Math.max(1, storedCount))));
         }
         sampledRowCount = rowsByTable.values().stream().mapToInt(List::size).sum();
         keyCounter =
                 InputSelection.createKeyCounter(rowsByTable, context.catalog().references());
         hotKey = queries.stream()
+                .filter(_ -> follower == null)
                 .map(query -> query.getNewest().query().plan())
                 .sorted(Comparator.comparing(plan -> !QuerySample.isUnfilteredFrame(plan)))
                 .flatMap(plan -> computeKeyShares(plan).entrySet().stream().max(Map.Entry.comparingByValue()).stream())

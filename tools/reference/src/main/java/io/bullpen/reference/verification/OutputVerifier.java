@@ -1,11 +1,15 @@
 package io.bullpen.reference.verification;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.environment.Scope;
+import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.store.LogRecordStore;
 import io.bullpen.reference.store.RecordStore;
 import java.util.ArrayList;
@@ -17,11 +21,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Compares everything that a cluster has committed with the reference. */
 public final class OutputVerifier {
@@ -55,6 +62,24 @@ public final class OutputVerifier {
         }
     }
 
+    /** Is {@link #verifyOutput} for all input up to the end of {@code feed}, which it compares while it arrives. */
+    public static VerificationReport followOutput(
+            LogService log, Namespace namespace, VerificationOptions options, LiveFeed feed) {
+        try (LogRecordStore store = new LogRecordStore(log);
+                var thread = new ThreadScheduler("verifier-catalog")) {
+            var failure = new CompletableFuture<Catalog>();
+            var scope = new Scope(thread, failure::completeExceptionally);
+            var catalogLog = new CatalogLog(log, namespace, scope, _ -> {});
+            scope.execute(catalogLog::start);
+            Supplier<Catalog> catalogReader = () -> catalogLog
+                    .readToEnd()
+                    .applyToEither(failure, catalog -> catalog)
+                    .join();
+            return new OutputVerifier(store, catalogReader, namespace, options, ReferenceMemory::isMemoryLow)
+                    .runVerification(feed);
+        }
+    }
+
     /** Verifies records that the caller holds, normally with {@link VerificationOptions#IN_MEMORY}. */
     public static VerificationReport verifyRecords(
             RecordStore store, Catalog catalog, Namespace namespace, VerificationOptions options) {
@@ -62,7 +87,11 @@ public final class OutputVerifier {
     }
 
     VerificationReport runVerification() {
-        VerificationReport report = compareWithRetries();
+        return runVerification(LiveFeed.ENDED);
+    }
+
+    VerificationReport runVerification(LiveFeed feed) {
+        VerificationReport report = compareWithRetries(feed);
         if (options.sample() == null
                 || !report.differences().isEmpty()
                 || report.rowCount() >= VerificationOptions.Sample.MIN_ROW_COUNT) {
@@ -78,9 +107,10 @@ public final class OutputVerifier {
      * A cluster that lags can record a statement at an event time that the snapshot already treats as final. Drops justify
      * any number of attempts, so those after {@link #MAX_ATTEMPT_COUNT} admit no new query.
      */
-    private VerificationReport compareWithRetries() {
+    private VerificationReport compareWithRetries(LiveFeed feed) {
         int queryIdLimit = Integer.MAX_VALUE;
         for (int attempt = 1; ; attempt++) {
+            FeedFollower follower = feed.equals(LiveFeed.ENDED) ? null : startFollower(feed);
             Catalog catalog = catalogReader.get();
             List<String> omissions = new ArrayList<>();
             List<String> comparisonErrors = new ArrayList<>();
@@ -98,9 +128,13 @@ public final class OutputVerifier {
                 }
             }
             List<QueryVersions> queries = sampleQueries(comparable);
-            VerificationContext context = takeSnapshot(queries, selected);
+            VerificationContext context = takeSnapshot(queries, selected, follower);
             VerificationReport report = VerificationReport.createEmpty(options, omissions, comparisonErrors)
                     .mergeWith(compareQueries(context, collectTopics(queries), collectTopics(selected)));
+            if (context.isSuperseded()) {
+                attempt--;
+                continue;
+            }
             if (report.differences().isEmpty() || context.isCatalogCurrent()) {
                 return report;
             }
@@ -112,6 +146,16 @@ public final class OutputVerifier {
                 queryIdLimit = Math.min(queryIdLimit, catalog.nextId());
             }
         }
+    }
+
+    /** Returns null if {@code feed} has ended. */
+    private @Nullable FeedFollower startFollower(LiveFeed feed) {
+        Set<String> sourceTopics = listQueries(catalogReader.get()).stream()
+                .flatMap(query -> query.getStreams().stream())
+                .map(StreamTable::topic)
+                .collect(Collectors.toSet());
+        var follower = new FeedFollower(store, feed, sourceTopics);
+        return follower.tryMeasureRate() ? follower : null;
     }
 
     private static Set<String> collectTopics(List<QueryVersions> queries) {
@@ -143,7 +187,8 @@ public final class OutputVerifier {
                 new SplittableRandom(sample.seed()));
     }
 
-    private VerificationContext takeSnapshot(List<QueryVersions> compared, List<QueryVersions> selected) {
+    private VerificationContext takeSnapshot(
+            List<QueryVersions> compared, List<QueryVersions> selected, @Nullable FeedFollower follower) {
         Set<String> outputTopics =
                 new TreeSet<>(Set.of(namespace.getErrorPartition().topic()));
         Set<String> sourceTopics = new TreeSet<>();
@@ -159,7 +204,14 @@ public final class OutputVerifier {
         options.parallelism().forEach(outputTopics, topic -> ranges.put(topic, store.listOffsets(topic)));
         sourceTopics.forEach(topic -> ranges.put(topic, store.listOffsets(topic)));
         return new VerificationContext(
-                store, catalogReader, namespace, options, catalogReader.get(), ranges, new AtomicBoolean());
+                store,
+                catalogReader,
+                namespace,
+                options,
+                new AtomicReference<>(catalogReader.get()),
+                ranges,
+                new AtomicBoolean(),
+                follower);
     }
 
     /** Compares {@code resultTopics}, and the side outputs of the streams of all queries with {@code selectedTopics}. */
@@ -181,7 +233,7 @@ public final class OutputVerifier {
                 .thenComparingInt(group -> group.getFirst().getStreams().size()));
         Set<String> comparedTables = new HashSet<>();
         Set<String> fullyReadTables = new HashSet<>();
-        VerificationReport report = VerificationReport.createEmpty(options, List.of(), List.of());
+        List<Supplier<VerificationReport>> comparisons = new ArrayList<>();
         for (List<QueryVersions> group : groups) {
             List<DataflowInput> inputs = DataflowInput.listInputs(
                     group.getFirst().getNewest().query().plan());
@@ -200,10 +252,17 @@ public final class OutputVerifier {
                     .filter(query -> resultTopics.contains(query.getTopic()))
                     .toList();
             if (!compared.isEmpty() || !sideOutputs.isEmpty()) {
-                report = report.mergeWith(compareGroup(context, group.getFirst().getStreams(), compared, sideOutputs));
+                comparisons.add(() -> compareGroup(context, group.getFirst().getStreams(), compared, sideOutputs));
             }
         }
-        return report;
+        if (context.follower() != null && options.parallelism() == Parallelism.ALL_CORES) {
+            // Each group runs until the feed ends.
+            comparisons.replaceAll(comparison -> CompletableFuture.supplyAsync(
+                    comparison, Thread.ofPlatform().daemon()::start)::join);
+        }
+        return comparisons.stream()
+                .map(Supplier::get)
+                .reduce(VerificationReport.createEmpty(options, List.of(), List.of()), VerificationReport::mergeWith);
     }
 
     private VerificationReport compareGroup(
@@ -215,7 +274,9 @@ public final class OutputVerifier {
                 new VerificationPass(context, tables, queries, sideOutputs).compareOutput(isMemoryLow);
         boolean needsShards = report.rowCounts().isEmpty();
         int queriesPerPass = Math.max(1, report.rowCounts().size());
-        while (report.differences().isEmpty() && report.rowCounts().size() < queries.size()) {
+        while (report.differences().isEmpty()
+                && !context.isSuperseded()
+                && report.rowCounts().size() < queries.size()) {
             List<QueryVersions> candidates = queries.stream()
                     .skip(report.rowCounts().size())
                     .limit(queriesPerPass)

@@ -126,6 +126,15 @@ final class TopicComparison {
         awaitRecords(MAX_UNMATCHED_COUNT);
     }
 
+    /** Reads within the snapshot, as far as memory allows. The output of a sparse sample would otherwise wait for the end of the feed. */
+    void readStoredRecords() {
+        List<Integer> drained;
+        do {
+            drained = cursor.listPartitions(index -> matcher.getUnmatchedCount(index) < MAX_UNMATCHED_COUNT
+                    && cursor.isUnfinished(index, context.getRanges(topic)));
+        } while (matcher.getDifference() == null && fetchRecords(drained, 0));
+    }
+
     /** Reads until all expected records are matched. */
     void awaitAllRecords() {
         awaitRecords(0);

@@ -7,23 +7,36 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.store.RecordStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot that one verification works on.
  *
  * @param rangesByTopic the offsets of the outputs and the sources
  * @param timedOut set by the first wait that times out, so that 300 stalled outputs cost one timeout
+ * @param follower extends the snapshot, or is null if it is fixed
  */
 record VerificationContext(
         RecordStore store,
         Supplier<Catalog> catalogReader,
         Namespace namespace,
         VerificationOptions options,
-        Catalog catalog,
+        AtomicReference<Catalog> snapshotCatalog,
         Map<String, List<OffsetRange>> rangesByTopic,
-        AtomicBoolean timedOut) {
+        AtomicBoolean timedOut,
+        @Nullable FeedFollower follower) {
+    Catalog catalog() {
+        return Objects.requireNonNull(snapshotCatalog.get());
+    }
+
+    boolean isSuperseded() {
+        return follower != null && follower.isSuperseded();
+    }
+
     List<OffsetRange> getRanges(String topic) {
         return rangesByTopic.getOrDefault(topic, List.of());
     }
@@ -42,6 +55,7 @@ record VerificationContext(
     }
 
     boolean isCatalogCurrent() {
+        Catalog catalog = catalog();
         Catalog latest = catalogReader.get();
         return latest.version() == catalog.version()
                 || (latest.streams().equals(catalog.streams())

@@ -99,6 +99,10 @@ final class VerificationPass {
                 sources,
                 table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
                 parallelism);
+        FeedFollower follower = context.follower();
+        if (follower != null) {
+            scan.setExtender(source -> follower.extendSource(context, source));
+        }
         retainQueries(queries.size());
     }
 
@@ -132,7 +136,7 @@ final class VerificationPass {
                 MergedScan.Batch computed = batch;
                 outputMatches = parallelism.startTask(() -> compareBatch(outputs.iterator(), computed, isMemoryLow));
             }
-            if (outputMatches.get()) {
+            if (outputMatches.get() && !context.isSuperseded()) {
                 var _ = tryDropAbandonedQueries();
                 parallelism.forEach(listTopics(), TopicComparison::awaitAllRecords);
                 checkRemainders();
@@ -180,6 +184,9 @@ final class VerificationPass {
                         () -> (!query.equals(queries.getFirst()) || query.isDivisible())
                                 && isMemoryLow.getAsBoolean()));
         sideOutputs.forEach(comparison -> comparison.compareRecords(batch));
+        if (context.follower() != null) {
+            parallelism.forEach(listTopics(), TopicComparison::readStoredRecords);
+        }
         return listDifferences().isEmpty();
     }
 
