@@ -75,3 +75,18 @@ The comparison found no fault in the reference. Its one mismatch was a differenc
 `COALESCE(SUM(x), 0.0001)` with a `DECIMAL(38, 0)` sum has scale 0 here, while the DuckDB text had narrowed the sum and kept
 the fraction. Both dialects now narrow it. The generator also showed that the parser refuses a parenthesized first
 argument of `POSITION`, and now avoids that form.
+
+## Beside the feed
+
+Verification took 8 minutes after an 11-minute run, and 30 minutes at 10M events/s are more than the brokers' disks hold.
+
+| Option | Outcome |
+| --- | --- |
+| Verify intervals of event time separately | Rejected. A frame or a daily window needs all earlier rows. |
+| Apply each statement to a running comparison | Rejected. Every version, failure and gap rule would need a second, incremental form. |
+| Extend the snapshot while the definitions stay the same, and otherwise begin again | Chosen. The rules stay as they are, and only the scan and the offsets grow. |
+
+The source trails the catalog by one poll, because a reader may still record an advance or a lead for the newest records. One that arrives later is detected, and restarts the comparison.
+Results are read as they arrive: a sparse sample would otherwise have read its whole topic after the run.
+
+The main job at 1M events/s for 100 s with `--retention 30s`, on 8 shared cores: 10M rows of six queries were compared, and the verification ended 2 s after the output. The whole `bench` process used 2.3 cores.

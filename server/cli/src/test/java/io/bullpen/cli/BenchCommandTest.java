@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bullpen.expectation.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +114,40 @@ class BenchCommandTest {
     }
 
     @Test
+    void dividesAFeedWithHistoryAmongInstancesThatVerifyBesideIt(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        var cluster = new ProcessCluster(directory);
+        try {
+            cluster.startNodes(1);
+            String command =
+                    "bench --workload ../../workloads --queries basic.sql --rate 2000 --duration 8s --partitions 4"
+                            + " --json --history 1m --history-rate 100 --retention 1h --instances 2 --start "
+                            + Instant.now().plusSeconds(50).truncatedTo(ChronoUnit.SECONDS)
+                            + " --instance ";
+            var second = CompletableFuture.supplyAsync(() -> CommandResult.runOnCluster(directory, command + 1));
+            JsonNode firstReport = new ObjectMapper()
+                    .readTree(CommandResult.runOnCluster(directory, command + 0).assertSuccess());
+            JsonNode secondReport = new ObjectMapper().readTree(second.join().assertSuccess());
+
+            assertThat(List.of(firstReport, secondReport))
+                    .map(report -> report.at("/latency/measured_queries").asInt())
+                    .containsExactly(2, 1);
+            long rowCount = firstReport.at("/correctness/compared_rows").asLong()
+                    + secondReport.at("/correctness/compared_rows").asLong();
+            assertThat(rowCount).as("rows of the history and the paced feed").isGreaterThan(21_000);
+            assertThat(CommandResult.runOnCluster(directory, "verify --follow 1s")
+                            .assertSuccess())
+                    .contains(String.format(Locale.ROOT, "Compared %,d rows", rowCount), "0 rejected");
+        } finally {
+            cluster.killNodes();
+        }
+    }
+
+    @Test
     void refusesContradictoryOptions() {
+        runBench("--preload --history 1m").assertFailure("need a paced feed");
+        runBench("--retention 5s").assertFailure("at least 20 s");
+        runBench("--instances 2 --start 2100-01-01T00:00:00Z").assertFailure("pass --url or --data-dir");
         runBench("--warm-up 5s").assertFailure("leaves nothing");
         runBench("--allowed-lateness 1s").assertFailure("--allowed-lateness 200ms");
         runBench("--compare-strategies").assertFailure("pass --preload");
