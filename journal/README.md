@@ -102,6 +102,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Serving PostgreSQL clients](postgresql-clients.md)
 - [Settings that work or fail, and sessions that end](session-settings.md)
 - [Credentials and authorization](credentials.md)
+- [Read permissions and ceilings](permissions.md)
 - [The console and the audit](console-and-audit.md)
 - [Applying and testing SQL files](apply-and-test.md)
 - [Indexes](indexes.md)

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Parses the statements that define or inspect named objects, after their first keyword. */
@@ -43,16 +42,14 @@ final class DefinitionParser {
         if (cursor.tryConsume("index")) {
             return readCreateIndex();
         }
-        if (readObjectKind() == ObjectKind.TABLE) {
-            boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
-            return new TableParser(cursor, readNewName()).readTable(ifNotExists);
-        }
-        Statement.AlterUser user = readUserAttributes();
-        String password = user.password();
-        if (password == null) {
-            throw cursor.createSyntaxError("PASSWORD");
-        }
-        return new Statement.CreateUser(user.name(), password, Objects.requireNonNullElse(user.administrator(), false));
+        return switch (readObjectKind()) {
+            case USER -> new RoleParser(cursor, data).readCreateUser();
+            case ROLE -> new RoleParser(cursor, data).readCreateRole();
+            default -> {
+                boolean ifNotExists = cursor.tryConsume("if", "not", "exists");
+                yield new TableParser(cursor, readNewName()).readTable(ifNotExists);
+            }
+        };
     }
 
     private Statement readCreateIndex() {
@@ -129,7 +126,8 @@ final class DefinitionParser {
     Statement readAlter() {
         return switch (readObjectKind()) {
             case TABLE -> readAlterTable(data.readTableName());
-            case USER -> readUserAttributes();
+            case USER -> new RoleParser(cursor, data).readAlterUser();
+            case ROLE -> new RoleParser(cursor, data).readAlterRole();
             case INDEX -> throw cursor.createSyntaxError(cursor.peekToken(-1), "drop the index and create it again");
             case VIEW, FUNCTION -> throw cursor.createSyntaxError(cursor.peekToken(-1), "use CREATE OR REPLACE");
             case QUERY -> {
@@ -168,38 +166,6 @@ final class DefinitionParser {
         return new Statement.AdvanceWatermark(table, timeNanos, partition, cursor.tryConsume("force"));
     }
 
-    private Statement.AlterUser readUserAttributes() {
-        String name = readName();
-        cursor.tryConsume("with");
-        String password = null;
-        Boolean administrator = null;
-        do {
-            if (password == null && cursor.tryConsume("password")) {
-                password = readPassword();
-            } else if (administrator == null && cursor.tryConsume("superuser")) {
-                administrator = true;
-            } else if (administrator == null && cursor.tryConsume("nosuperuser")) {
-                administrator = false;
-            } else {
-                throw cursor.peekToken()
-                        .createError(
-                                SqlState.SYNTAX_ERROR,
-                                "syntax error; expected PASSWORD, SUPERUSER or NOSUPERUSER, with at most one password and one role");
-            }
-        } while (!cursor.isAtEnd());
-        return new Statement.AlterUser(name, password, administrator);
-    }
-
-    /** Unlike other syntax errors, those near a password do not quote the text. */
-    private String readPassword() {
-        Token password = cursor.readToken();
-        if (password.kind() != Token.Kind.STRING || password.value().isEmpty()) {
-            throw password.createError(
-                    SqlState.SYNTAX_ERROR, "syntax error; expected a non-empty password in single quotes");
-        }
-        return password.value();
-    }
-
     Statement readDescribe() {
         ObjectKind kind = cursor.peekToken(1).isIdentifier() ? readObjectKind() : null;
         return new Statement.Describe(kind, data.readTableName());
@@ -230,7 +196,7 @@ final class DefinitionParser {
                 return kind;
             }
         }
-        throw cursor.createSyntaxError("TABLE, QUERY, VIEW, FUNCTION, INDEX or USER");
+        throw cursor.createSyntaxError("TABLE, QUERY, VIEW, FUNCTION, INDEX, USER or ROLE");
     }
 
     private String readName() {

@@ -38,7 +38,7 @@ final class OptionList {
         return options;
     }
 
-    private void readOption(TokenCursor cursor, List<String> knownNames) {
+    static String readName(TokenCursor cursor, List<String> knownNames) {
         Token key = cursor.readToken(Token.Kind.STRING, "an option name in single quotes");
         String name = key.value().toLowerCase(Locale.ROOT);
         if (name.contains("*") || !knownNames.contains(name.replaceFirst("\\.[a-z0-9._-]+\\z", ".*"))) {
@@ -46,6 +46,12 @@ final class OptionList {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "option '%s' is unknown; the options are '%s'".formatted(name, String.join("', '", knownNames)));
         }
+        return name;
+    }
+
+    private void readOption(TokenCursor cursor, List<String> knownNames) {
+        Token key = cursor.peekToken();
+        String name = readName(cursor, knownNames);
         cursor.expectTokens("=");
         Token value = cursor.peekToken().kind() == Token.Kind.NUMBER
                 ? cursor.readToken()

@@ -49,6 +49,12 @@ public record QueryOptions(
     private static final List<String> SIZE_UNITS = List.of("B", "KB", "MB", "GB", "TB");
     private static final int MAX_PARTITION_COUNT = 4_096;
 
+    /** Formats {@code byteCount} as the value of an option, in the largest unit that divides it. */
+    public static String formatSize(long byteCount) {
+        int unitIndex = Math.min(Long.numberOfTrailingZeros(byteCount) / 10, SIZE_UNITS.size() - 1);
+        return (byteCount >> (10 * unitIndex)) + " " + SIZE_UNITS.get(unitIndex);
+    }
+
     /** Returns the result topic that the user chose, or null. */
     public @Nullable String findTopic() {
         return written.get("topic");
@@ -97,17 +103,20 @@ public record QueryOptions(
                         ? null
                         : TokenCursor.parseInteger(partitions, "'partitions'", 1, MAX_PARTITION_COUNT),
                 findRetentionMillis(options),
-                new QueryLimits(
-                        findLimit(options, "max-state", QueryOptions::tryParseSize, "a size such as '512 MB'"),
-                        findLimit(
-                                options,
-                                "max-output-rate",
-                                QueryOptions::tryParseCount,
-                                "a positive number of rows per second")),
+                new QueryLimits(findStateLimit(options), findOutputLimit(options)),
                 options.toMap());
     }
 
-    private static @Nullable Long findLimit(
+    static @Nullable Long findStateLimit(OptionList options) {
+        return findLimit(options, "max-state", QueryOptions::tryParseSize, "a size such as '512 MB'");
+    }
+
+    static @Nullable Long findOutputLimit(OptionList options) {
+        return findLimit(
+                options, "max-output-rate", QueryOptions::tryParseCount, "a positive number of rows per second");
+    }
+
+    static @Nullable Long findLimit(
             OptionList options, String name, Function<String, @Nullable Long> parser, String expected) {
         if (options.hasValue(name, "unlimited")) {
             return Long.MAX_VALUE;

@@ -3,11 +3,13 @@ package io.bullpen.sql;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ public sealed interface Statement {
         VIEW,
         FUNCTION,
         INDEX,
-        USER;
+        USER,
+        ROLE;
 
         public static ObjectKind of(Definition definition) {
             return definition instanceof Definition.View ? VIEW : FUNCTION;
@@ -207,7 +210,8 @@ public sealed interface Statement {
     }
 
     /** Creates a user. */
-    record CreateUser(String name, String password, boolean administrator) implements Statement {
+    record CreateUser(String name, String password, boolean administrator, CeilingChanges ceilings)
+            implements Statement {
         @Override
         public String toString() {
             return "CreateUser[name=" + name + "]";
@@ -218,10 +222,39 @@ public sealed interface Statement {
     record AlterUser(
             String name,
             @Nullable String password,
-            @Nullable Boolean administrator) implements Statement {
+            @Nullable Boolean administrator,
+            CeilingChanges ceilings) implements Statement {
         @Override
         public String toString() {
             return "AlterUser[name=" + name + "]";
+        }
+    }
+
+    /** Creates a role. */
+    record CreateRole(String name, CeilingChanges ceilings) implements Statement {}
+
+    /** Changes the ceilings of a role, or of a user. */
+    record AlterRole(String name, CeilingChanges ceilings) implements Statement {}
+
+    /** Sets {@code assigned}, and removes the ceilings in {@code resetNames}. */
+    record CeilingChanges(Ceilings assigned, Set<String> resetNames) {
+        public boolean isEmpty() {
+            return assigned.values().isEmpty() && resetNames.isEmpty();
+        }
+
+        public Ceilings applyTo(Ceilings old) {
+            return old.removeValues(resetNames).merge(assigned, (_, value) -> value);
+        }
+    }
+
+    /** {@code GRANT}, or {@code REVOKE} if {@code revokes}. {@code grantees} are users and roles. */
+    record Grant(boolean revokes, Subject subject, List<String> names, List<String> grantees) implements Statement {
+        /** What {@code names} are. */
+        public enum Subject {
+            ROLES,
+            RELATIONS,
+            /** {@code names} is empty, and stands for the relations that exist. */
+            ALL_RELATIONS
         }
     }
 

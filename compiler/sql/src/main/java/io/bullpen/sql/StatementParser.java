@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses one statement by recursive descent. Embedded queries and expressions are only delimited here. */
 public final class StatementParser {
     private static final String STATEMENT_KEYWORDS = "SELECT, CREATE, DROP, ALTER, SHOW, DESCRIBE, EXPLAIN, ANALYZE,"
-            + " COMPARE, SUBSCRIBE, COPY, INSERT, UPDATE, DELETE or TRUNCATE";
+            + " COMPARE, SUBSCRIBE, COPY, GRANT, REVOKE, INSERT, UPDATE, DELETE or TRUNCATE";
 
     private final TokenCursor cursor;
     private final DefinitionParser definitions;
@@ -52,6 +52,7 @@ public final class StatementParser {
             case "alter" -> definitions.readAlter();
             case "describe", "desc" -> definitions.readDescribe();
             case "explain" -> definitions.readExplain();
+            case "grant", "revoke" -> new RoleParser(cursor, data).readGrant(keyword.matches("revoke"));
             case "apply" -> readApply();
             case "analyze" -> readAnalyze();
             case "show" -> readShow();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.ColumnSource;
@@ -14,6 +15,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.Statement.OnExisting;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,8 +125,11 @@ class StatementParserTest {
         assertParsed("EXPLAIN SELECT 1", new Statement.Explain(QueryOptions.DEFAULT, new SqlText("SELECT 1", 8)));
         assertParsed("ALTER QUERY q RESUME", new Statement.ResumeQuery("q", QueryOptions.DEFAULT));
         assertParsed("ANALYZE", new Statement.Analyze(null));
-        assertParsed("CREATE USER ann WITH PASSWORD 'a''b' SUPERUSER", new Statement.CreateUser("ann", "a'b", true));
-        assertParsed("ALTER USER ann NOSUPERUSER", new Statement.AlterUser("ann", null, false));
+        var unchanged = new Statement.CeilingChanges(Ceilings.NONE, Set.of());
+        assertParsed(
+                "CREATE USER ann WITH PASSWORD 'a''b' SUPERUSER",
+                new Statement.CreateUser("ann", "a'b", true, unchanged));
+        assertParsed("ALTER USER ann NOSUPERUSER", new Statement.AlterUser("ann", null, false, unchanged));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
@@ -44,7 +45,8 @@ public record Catalog(
         @Stored(value = "failures", defaultJson = "[]") List<QueryFailure> failures,
         @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history,
         @Stored(value = "failedWorkers", defaultJson = "[]") List<FailedWorker> failedWorkers,
-        @Stored(value = "indexes", defaultJson = "{}") SortedMap<String, IndexEntry> indexes) {
+        @Stored(value = "indexes", defaultJson = "{}") SortedMap<String, IndexEntry> indexes,
+        @Stored(value = "roles", defaultJson = "{}") SortedMap<String, RoleEntry> roles) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -60,6 +62,7 @@ public record Catalog(
             List.of(),
             List.of(),
             List.of(),
+            new TreeMap<>(),
             new TreeMap<>());
 
     public Catalog {
@@ -71,6 +74,7 @@ public record Catalog(
         dataflows = Collections.unmodifiableSortedMap(dataflows);
         plans = Collections.unmodifiableSortedMap(plans);
         indexes = Collections.unmodifiableSortedMap(indexes);
+        roles = Collections.unmodifiableSortedMap(roles);
     }
 
     /** Returns the catalog after one transaction. */
@@ -99,11 +103,17 @@ public record Catalog(
                 failures,
                 history,
                 failedWorkers,
-                indexes);
+                indexes,
+                roles);
     }
 
     public Optional<UserEntry> findUser(String name) {
         return Optional.ofNullable(users.get(name));
+    }
+
+    /** Returns the limits that apply to {@code entry}: its own, within the ceilings of its owner. */
+    public QueryLimits getLimits(QueryEntry entry) {
+        return new UserRights(this, entry.owner()).computeCeilings().restrictLimits(entry.limits());
     }
 
     public <T extends Definition> List<T> listDefinitions(Class<T> kind) {

@@ -5,12 +5,15 @@ import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of one transaction to a copy of the {@code previous} catalog. */
@@ -24,8 +27,12 @@ final class CatalogBuilder {
     private final SortedMap<Integer, DataflowEntry> dataflows;
     private final SortedMap<Integer, PlanEntry> plans;
     private final SortedMap<String, IndexEntry> indexes;
+    private final SortedMap<String, RoleEntry> roles;
     private final List<SourceGap> gaps;
     private final List<QueryFailure> failures;
+    /** The tables, definitions and indexes that the transaction removes. */
+    private final Set<String> removedNames = new HashSet<>();
+
     private int nextId;
     private @Nullable LeaderEntry leader;
     private List<HistoryEntry> history;
@@ -43,6 +50,7 @@ final class CatalogBuilder {
         dataflows = new TreeMap<>(previous.dataflows());
         plans = new TreeMap<>(previous.plans());
         indexes = new TreeMap<>(previous.indexes());
+        roles = new TreeMap<>(previous.roles());
         gaps = new ArrayList<>(previous.gaps());
         failures = new ArrayList<>(previous.failures());
         history = previous.history();
@@ -54,10 +62,18 @@ final class CatalogBuilder {
             case LeaderEntry entry -> leader = entry;
             case UserEntry entry -> users.put(entry.name(), entry);
             case CatalogChange.RemoveUser(String name) -> users.remove(name);
+            case RoleEntry entry -> roles.put(entry.name(), entry);
+            case CatalogChange.RemoveRole(String name) -> {
+                roles.remove(name);
+                changeRights(rights -> rights.removeRoles(List.of(name)));
+            }
             case StreamEntry entry -> streams.put(entry.table().name(), entry);
             case ReferenceEntry entry -> references.put(entry.table().name(), entry);
             case CatalogChange.PutDefinition(Definition definition) -> definitions.put(definition.name(), definition);
-            case CatalogChange.RemoveDefinition(String name) -> definitions.remove(name);
+            case CatalogChange.RemoveDefinition(String name) -> {
+                definitions.remove(name);
+                removedNames.add(name);
+            }
             case QueryEntry entry -> {
                 queries.put(entry.query().id(), entry);
                 nextId = Math.max(nextId, entry.query().id() + 1);
@@ -69,7 +85,10 @@ final class CatalogBuilder {
                 nextId = Math.max(nextId, entry.id() + 1);
             }
             case IndexEntry entry -> indexes.put(entry.name(), entry);
-            case CatalogChange.RemoveIndex(String name) -> indexes.remove(name);
+            case CatalogChange.RemoveIndex(String name) -> {
+                indexes.remove(name);
+                removedNames.add(name);
+            }
             case SourceGap gap -> gaps.add(gap);
             case QueryFailure failure -> {
                 failures.replaceAll(earlier -> earlier.markReported().equals(failure)
@@ -122,6 +141,7 @@ final class CatalogBuilder {
             }
             case CatalogChange.RemoveTable(String table) -> {
                 streams.remove(table);
+                removedNames.add(table);
                 Optional.ofNullable(references.remove(table)).ifPresent(this::retainForReplacedQueries);
                 gaps.removeIf(gap -> gap.table().equals(table));
             }
@@ -150,7 +170,33 @@ final class CatalogBuilder {
         return queries.values().stream().anyMatch(query -> query.query().plan().readsTable(table));
     }
 
+    private void changeRights(UnaryOperator<Rights> change) {
+        users.replaceAll((_, user) -> user.withRights(change.apply(user.rights())));
+        roles.replaceAll((name, role) -> new RoleEntry(name, change.apply(role.rights())));
+    }
+
+    /** A later relation with the same name must not inherit the grants. */
+    private void revokeDroppedRelations() {
+        Set<String> droppedNames = new HashSet<>();
+        for (QueryEntry entry : previous.queries().values()) {
+            QueryEntry latest = queries.get(entry.query().id());
+            if (entry.isCurrent() && (latest == null || !latest.isCurrent())) {
+                droppedNames.add(entry.query().name());
+            }
+        }
+        if (!droppedNames.isEmpty()) {
+            queries.values().stream()
+                    .filter(QueryEntry::isCurrent)
+                    .forEach(entry -> droppedNames.remove(entry.query().name()));
+        }
+        droppedNames.addAll(removedNames);
+        if (!droppedNames.isEmpty()) {
+            changeRights(rights -> rights.removeGranted(droppedNames::contains).removeShared(droppedNames::contains));
+        }
+    }
+
     Catalog buildCatalog() {
+        revokeDroppedRelations();
         references
                 .values()
                 .removeIf(entry ->
@@ -172,6 +218,7 @@ final class CatalogBuilder {
                 List.copyOf(failures),
                 history,
                 failedWorkers,
-                indexes);
+                indexes,
+                roles);
     }
 }

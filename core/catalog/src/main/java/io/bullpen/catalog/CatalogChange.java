@@ -18,6 +18,8 @@ public sealed interface CatalogChange
                 DataflowEntry,
                 PlanEntry,
                 UserEntry,
+                RoleEntry,
+                CatalogChange.RemoveRole,
                 SourceGap,
                 QueryFailure,
                 HistoryEntry,
@@ -127,6 +129,10 @@ public sealed interface CatalogChange
     /** Removes a user who owns nothing. */
     @Stored("RemoveUser")
     record RemoveUser(@Stored("name") String name) implements CatalogChange {}
+
+    /** Removes a role, also from its members. */
+    @Stored("RemoveRole")
+    record RemoveRole(@Stored("name") String name) implements CatalogChange {}
 
     /** Removes a table that no query will read again. See {@link ReferenceTable#markDropped}. */
     @Stored("RemoveTable")

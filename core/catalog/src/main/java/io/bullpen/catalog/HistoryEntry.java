@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** What a statement of {@code user} did to one object. Every user can read it, so {@code detail} holds no secret. */
+/** What a statement of {@code user} did to one object. Every user who can see the object can read it, so {@code detail} holds no secret. */
 @Stored("HistoryEntry")
 public record HistoryEntry(
         @Stored("timeNanos") long timeNanos,

@@ -11,8 +11,15 @@ import io.bullpen.data.Stored;
 public record UserEntry(
         @Stored("name") String name,
         @Stored("verifier") String verifier,
-        @Stored("administrator") boolean administrator)
+        @Stored("administrator") boolean administrator,
+
+        @Stored(value = "rights", defaultJson = Rights.READ_ALL_JSON)
+        Rights rights)
         implements CatalogChange {
+    public UserEntry withRights(Rights newRights) {
+        return new UserEntry(name, verifier, administrator, newRights);
+    }
+
     @Override
     public String toString() {
         return "UserEntry[name=" + name + "]";

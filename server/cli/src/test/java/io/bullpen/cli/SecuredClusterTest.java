@@ -156,7 +156,10 @@ class SecuredClusterTest {
     }
 
     private void checkUsers() throws Exception {
-        cluster.startPsql("CREATE USER ann PASSWORD 'first'", "CREATE USER bob PASSWORD 'second'")
+        cluster.startPsql(
+                        "CREATE USER ann PASSWORD 'first'",
+                        "CREATE USER bob PASSWORD 'second'",
+                        "GRANT SELECT ON trades TO ann, bob")
                 .awaitResult()
                 .assertSuccess();
         runSqlAs("ann:second", "SHOW QUERIES").assertFailure("password authentication failed");

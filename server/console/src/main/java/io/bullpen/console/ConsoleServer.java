@@ -2,6 +2,7 @@ package io.bullpen.console;
 
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.security.Authenticator;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
@@ -86,7 +87,11 @@ public final class ConsoleServer implements AutoCloseable {
                 context -> context.json(backend.control().getStatus().explainLogOutage().stream()
                         .toList()));
         routes.get("/api/query", status::sendQuery);
-        routes.get("/api/side-outputs", context -> context.json(SideOutputTail.readRecords(backend)));
+        routes.get(
+                "/api/side-outputs",
+                context -> context.json(SideOutputTail.readRecords(
+                        backend,
+                        RequestGuard.createAccess(context, backend.control().getCatalog()))));
 
         ScriptTokens tokens = new ScriptTokens();
         SqlEndpoint sql = new SqlEndpoint(backend.sql());
@@ -99,7 +104,15 @@ public final class ConsoleServer implements AutoCloseable {
         routes.exception(
                 QueryException.class,
                 (failure, context) ->
-                        context.status(HttpStatus.BAD_REQUEST).result(String.valueOf(failure.getMessage())));
+                        context.status(getHttpStatus(failure.getState())).result(String.valueOf(failure.getMessage())));
+    }
+
+    private static HttpStatus getHttpStatus(SqlState state) {
+        return switch (state) {
+            case INSUFFICIENT_PRIVILEGE -> HttpStatus.FORBIDDEN;
+            case TOO_MANY_CONNECTIONS -> HttpStatus.TOO_MANY_REQUESTS;
+            default -> HttpStatus.BAD_REQUEST;
+        };
     }
 
     private void sendReadiness(Context context) {
@@ -111,6 +124,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private void sendMetrics(Context context) throws IOException {
+        RequestGuard.createAccess(context, backend.control().getCatalog()).checkMetrics();
         context.contentType(PrometheusTextFormatWriter.CONTENT_TYPE);
         PrometheusTextFormatWriter.create()
                 .write(context.res().getOutputStream(), ClusterMetrics.collectMetrics(backend));

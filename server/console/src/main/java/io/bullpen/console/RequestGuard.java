@@ -1,5 +1,8 @@
 package io.bullpen.console;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.lifecycle.access.ReadAccess;
+import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.security.Authenticator;
 import io.bullpen.security.Credentials;
 import io.javalin.http.Context;
@@ -47,6 +50,14 @@ final class RequestGuard {
 
     static String getUser(Context context) {
         return Objects.requireNonNullElse(context.attribute(USER_ATTRIBUTE), DEFAULT_USER);
+    }
+
+    /** Returns what the user of the request may read. Without credentials, that is everything. */
+    static ReadAccess createAccess(Context context, Catalog catalog) {
+        String user = context.attribute(USER_ATTRIBUTE);
+        return user == null
+                ? ReadAccess.ofAdministrator(catalog)
+                : new ReadAccess(catalog, SessionUser.ofAuthenticated(user, catalog));
     }
 
     void checkRequest(Context context) throws InterruptedException {

@@ -41,9 +41,7 @@ final class ScriptResponse implements AutoCloseable {
         this.sendsEvents = sendsEvents;
         this.output = output;
         session = service.openSession(user, notice -> writeMessage(Map.of("notice", notice)));
-        if (sendsEvents) {
-            session.applyStartupParameters(Map.of("local_reads", "on"));
-        }
+        session.applyStartupParameters(sendsEvents ? Map.of("local_reads", "on") : Map.of());
     }
 
     boolean isConnected() {

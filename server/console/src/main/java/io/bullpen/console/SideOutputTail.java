@@ -9,6 +9,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionScanner;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.javalin.http.ServiceUnavailableResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Reads the newest late and rejected records of every stream, the last written first. */
+/** Reads the newest late and rejected records of every stream that a user may read, the last written first. */
 final class SideOutputTail {
     private static final int OFFSET_COUNT = 200;
     private static final int TIMEOUT_SECONDS = 10;
@@ -27,12 +28,14 @@ final class SideOutputTail {
 
     private SideOutputTail() {}
 
-    static List<Entry> readRecords(ConsoleBackend backend) throws InterruptedException {
+    static List<Entry> readRecords(ConsoleBackend backend, ReadAccess access) throws InterruptedException {
         List<CompletableFuture<List<Entry>>> tails = new ArrayList<>();
-        for (StreamEntry stream : backend.control().getCatalog().streams().values()) {
+        for (StreamEntry stream : access.getCatalog().streams().values()) {
             String table = stream.table().name();
-            tails.add(readTail(backend.log(), stream, backend.namespace().getLatePartition(table)));
-            tails.add(readTail(backend.log(), stream, backend.namespace().getRejectedPartition(table)));
+            if (access.canRead(table)) {
+                tails.add(readTail(backend.log(), stream, backend.namespace().getLatePartition(table)));
+                tails.add(readTail(backend.log(), stream, backend.namespace().getRejectedPartition(table)));
+            }
         }
         try {
             return Futures.collectAll(tails).get(TIMEOUT_SECONDS, TimeUnit.SECONDS).stream()

@@ -9,6 +9,7 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import io.javalin.http.Context;
 import io.javalin.http.TooManyRequestsResponse;
+import io.javalin.http.UnauthorizedResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -110,7 +111,12 @@ final class SqlEndpoint {
             response = new ScriptResponse(
                     service, RequestGuard.getUser(context), context.res().getOutputStream(), sendsEvents);
             // The session has adopted the current password, which must be the one that the client has proved.
-            RequestGuard.checkPasswordUnchanged(context);
+            try {
+                RequestGuard.checkPasswordUnchanged(context);
+            } catch (UnauthorizedResponse refusal) {
+                response.close();
+                throw refusal;
+            }
             EndPoint socket = ServletContextRequest.getServletContextRequest(context.req())
                     .getConnectionMetaData()
                     .getConnection()

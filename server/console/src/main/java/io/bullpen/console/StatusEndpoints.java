@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Column;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
@@ -34,24 +35,23 @@ record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
     record Field(String name, String type) {}
 
     void sendOverview(Context context) {
-        Catalog catalog = backend.control().getCatalog();
-        context.json(new Overview(
-                CatalogLookup.listCurrentQueries(catalog).size(),
-                new StatusViews(catalog, backend.control().getStatus()).listProblems(),
-                history.listSamples()));
+        StatusViews views =
+                new StatusViews(createAccess(context), backend.control().getStatus());
+        context.json(new Overview(views.countQueries(), views.listProblems(), history.listSamples()));
     }
 
     void sendView(Context context) {
         String name = context.pathParam("name");
         ResultTable table = new StatusViews(
-                        backend.control().getCatalog(), backend.control().getStatus())
+                        createAccess(context), backend.control().getStatus())
                 .findView(name)
                 .orElseThrow(() -> new NotFoundResponse("SHOW has no list \"%s\"".formatted(name)));
         context.json(TextTable.of(table.columns(), table.rows()));
     }
 
     void sendRelations(Context context) {
-        Catalog catalog = backend.control().getCatalog();
+        ReadAccess access = createAccess(context);
+        Catalog catalog = access.getCatalog();
         List<Relation> relations = new ArrayList<>();
         for (Table table : CatalogLookup.listTables(catalog)) {
             relations.add(
@@ -81,7 +81,12 @@ record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
                     .columns();
             relations.add(new Relation(index.name(), "index", listFields(columns), null));
         }
+        relations.removeIf(relation -> !access.canRead(relation.name()));
         context.json(relations);
+    }
+
+    private ReadAccess createAccess(Context context) {
+        return RequestGuard.createAccess(context, backend.control().getCatalog());
     }
 
     private static List<Field> listFields(List<Column> columns) {
@@ -91,8 +96,10 @@ record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
     }
 
     void sendQuery(Context context) {
-        QueryEntry entry = CatalogLookup.requireQuery(
-                backend.control().getCatalog(), Objects.requireNonNullElse(context.queryParam("name"), ""));
+        ReadAccess access = createAccess(context);
+        String name = Objects.requireNonNullElse(context.queryParam("name"), "");
+        access.checkDescribe(name);
+        QueryEntry entry = CatalogLookup.requireQuery(access.getCatalog(), name);
         context.json(Map.of("sql", entry.sql()));
     }
 }

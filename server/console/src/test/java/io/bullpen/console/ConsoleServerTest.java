@@ -9,9 +9,12 @@ import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.RecordCounts;
+import io.bullpen.catalog.Rights;
+import io.bullpen.catalog.RoleEntry;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -126,6 +129,8 @@ class ConsoleServerTest {
         Credentials credentials = CredentialsGenerator.createDirectory(directory.resolve("credentials"), List.of());
         Map<String, String> verifiers =
                 Map.of("analyst", ScramVerifier.fromPassword("pass:word").formatText());
+        cluster.catalog = Catalog.EMPTY.apply(List.of(new UserEntry(
+                "analyst", verifiers.get("analyst"), false, Rights.NONE.addRoles(List.of(RoleEntry.READ_METRICS)))));
         startServer(createEngine(), new Authenticator(credentials, user -> Optional.ofNullable(verifiers.get(user))));
         client = HttpClient.newBuilder().sslContext(credentials.getTlsContext()).build();
 

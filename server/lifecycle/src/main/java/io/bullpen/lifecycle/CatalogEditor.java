@@ -7,6 +7,10 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.lifecycle.access.QueryCeilings;
+import io.bullpen.lifecycle.access.ReadAccess;
+import io.bullpen.lifecycle.access.RoleChanges;
+import io.bullpen.lifecycle.access.UserChanges;
 import io.bullpen.lifecycle.index.IndexChanges;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
@@ -21,7 +25,6 @@ import io.bullpen.lifecycle.schema.ReferenceChanges;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableChanges;
 import io.bullpen.lifecycle.schema.TableVersion;
-import io.bullpen.lifecycle.schema.UserChanges;
 import io.bullpen.lifecycle.schema.WatermarkChanges;
 import io.bullpen.lifecycle.source.StreamSampler;
 import io.bullpen.lifecycle.source.StreamTail;
@@ -33,6 +36,7 @@ import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.OnExisting;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -212,6 +216,12 @@ public final class CatalogEditor {
             Statement.ResumeQuery statement, SessionUser user, Consumer<String> notices) {
         return enqueueStatement(Set.of(statement.name()), user, notices, context -> {
             user.checkOwner(context.catalog(), statement.name());
+            new ReadAccess(context.catalog(), user).checkRead(statement.name());
+            new QueryCeilings(
+                            context.catalog(),
+                            CatalogLookup.requireQuery(context.catalog(), statement.name())
+                                    .owner())
+                    .checkLimits(statement.options().limits());
             return runWithTails(tails -> QueryResumption.resumeQuery(context, statement, tails));
         });
     }
@@ -272,6 +282,16 @@ public final class CatalogEditor {
     public CompletableFuture<Catalog> dropUser(Statement.Drop statement, SessionUser user, Consumer<String> notices) {
         return enqueueStatement(
                 Set.of(statement.name()), user, notices, context -> new UserChanges(context, user).dropUser(statement));
+    }
+
+    /** Executes {@code change}, which concerns the users, roles and relations in {@code names}. */
+    public CompletableFuture<Catalog> changeRoles(
+            Collection<String> names,
+            Function<RoleChanges, CompletableFuture<Catalog>> change,
+            SessionUser user,
+            Consumer<String> notices) {
+        return enqueueStatement(
+                Set.copyOf(names), user, notices, context -> change.apply(new RoleChanges(context, user)));
     }
 
     /**

@@ -4,7 +4,8 @@
  *
  * <pre>
  * a statement - CatalogEditor -+- query: create, replace, resume, drop - source: the tails of topics
- *                              '- schema: tables, views, functions, users
+ *                              +- schema: tables, views, functions
+ *                              '- access: users, roles, grants
  * the leader  - LifecycleSupervisor - supervision: merge, switch versions, suspend, fail, remove
  * </pre>
  */

@@ -127,6 +127,7 @@ final class Portal implements AutoCloseable {
 
     private BackendMessage sendRows(MessageChannel channel, Result.Rows rows, int rowLimit)
             throws InterruptedException {
+        rows.cursor().checkPermitted();
         for (long rowCount = 0; rowLimit <= NO_ROW_LIMIT || rowCount < rowLimit; rowCount++) {
             if (pendingRows.isEmpty()) {
                 // The cursor may block indefinitely, so the client first receives the earlier rows.

@@ -4,6 +4,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.index.IndexLookup;
 import io.bullpen.sql.InferredParameter;
 import io.bullpen.sql.SqlScript;
@@ -28,6 +29,8 @@ final class ClientSession implements SqlSession {
     private final Consumer<String> notices;
     private final SessionCursors cursors = new SessionCursors();
     private final TransactionBlock transaction;
+    private final ConnectionCounts connections;
+    private final OpenReads openReads;
     private boolean lastStatementReadOnly;
 
     ClientSession(
@@ -37,7 +40,10 @@ final class ClientSession implements SqlSession {
             WriteCommands writes,
             ProjectCommands apply,
             PlanningCommands planning,
+            ConnectionCounts connections,
             Consumer<String> notices) {
+        this.connections = connections;
+        this.openReads = new OpenReads(control);
         this.control = control;
         this.settings = settings;
         this.reads = reads;
@@ -50,12 +56,14 @@ final class ClientSession implements SqlSession {
 
     @Override
     public void applyStartupParameters(Map<String, String> parameters) {
+        connections.addSession(this, writes.getUser().name(), control.getCatalog());
         settings.setStartupParameters(parameters, notices);
     }
 
     @Override
     public void checkAuthorization() {
         writes.getUser().checkAuthorization(control.getCatalog());
+        openReads.interruptIfDenied();
     }
 
     @Override
@@ -76,13 +84,21 @@ final class ClientSession implements SqlSession {
 
     @Override
     public List<InferredParameter> inferParameters(String sql) {
-        return new StatementParameters(control.getCatalog()).inferParameters(sql);
+        return new StatementParameters(createAccess()).inferParameters(sql);
     }
 
     @Override
     public @Nullable PreparedLookup prepareLookup(String sql) {
         IndexLookup lookup = IndexLookup.tryCreate(reads.getIndexes(), sql);
-        return lookup == null ? null : new SessionLookup(lookup, new Statement.Select(SqlText.of(sql)));
+        if (lookup == null) {
+            return null;
+        }
+        ReadAccess access = createAccess();
+        if (!access.canRead(lookup.getIndexName())) {
+            return null;
+        }
+        access.checkRead(lookup.getIndexName());
+        return new SessionLookup(lookup, new Statement.Select(SqlText.of(sql)), access);
     }
 
     @Override
@@ -120,7 +136,12 @@ final class ClientSession implements SqlSession {
 
     @Override
     public void close() {
+        connections.removeSession(this, writes.getUser().name());
         cursors.closeCursor(null);
+    }
+
+    private ReadAccess createAccess() {
+        return new ReadAccess(control.getCatalog(), writes.getUser());
     }
 
     private void checkSession(Statement statement) {
@@ -138,13 +159,16 @@ final class ClientSession implements SqlSession {
 
     private Execution prepareExecution(Statement statement, CreationBatcher batcher) {
         checkSession(statement);
-        Execution execution = dispatchStatement(statement, batcher);
-        return new Execution(execution.columns(), () -> executeIfPermitted(statement, execution.action()));
+        ReadAccess access = createAccess();
+        Execution execution = dispatchStatement(statement, batcher, access);
+        return new Execution(execution.columns(), () -> executeIfPermitted(statement, access, execution.action()));
     }
 
     /** A client can delay a prepared execution and each batch of its rows, so each one is checked when it happens. */
-    private Result executeIfPermitted(Statement statement, Execution.Action action) throws InterruptedException {
+    private Result executeIfPermitted(Statement statement, ReadAccess access, Execution.Action action)
+            throws InterruptedException {
         checkAuthorization();
+        access.checkStillPermitted(control.getCatalog());
         transaction.checkStatement(statement);
         if (settings.isReadOnly() && !isReadOnly(statement)) {
             throw new QueryException(
@@ -154,12 +178,7 @@ final class ClientSession implements SqlSession {
         lastStatementReadOnly = isReadOnly(statement);
         Result result = action.execute();
         if (result instanceof Result.Rows rows) {
-            return new Result.Rows(
-                    rows.cursor().mapBatches(batch -> {
-                        checkAuthorization();
-                        return batch;
-                    }),
-                    rows.subscription());
+            return new Result.Rows(openReads.guardCursor(rows.cursor(), access), rows.subscription());
         }
         return result;
     }
@@ -192,7 +211,7 @@ final class ClientSession implements SqlSession {
         };
     }
 
-    private Execution dispatchStatement(Statement statement, CreationBatcher batcher) {
+    private Execution dispatchStatement(Statement statement, CreationBatcher batcher, ReadAccess access) {
         return switch (statement) {
             case Statement.CreateTable create -> Execution.withoutRows(() -> writes.createTable(create));
             case Statement.CreateQuery create -> Execution.withoutRows(() -> batcher.createQuery(create));
@@ -209,11 +228,11 @@ final class ClientSession implements SqlSession {
             case Statement.Update update -> Execution.withoutRows(() -> writes.updateRows(update));
             case Statement.Delete delete -> Execution.withoutRows(() -> writes.deleteRows(delete));
             case Statement.Truncate truncate -> Execution.withoutRows(() -> writes.truncateTable(truncate));
-            case Statement.Select select -> reads.prepareSelect(select);
-            case Statement.Show show -> reads.prepareShow(show);
-            case Statement.Describe describe -> reads.prepareDescribe(describe);
-            case Statement.Explain explain -> planning.prepareExplain(explain);
-            case Statement.ExplainQuery explain -> planning.prepareExplain(explain);
+            case Statement.Select select -> reads.prepareSelect(select, access);
+            case Statement.Show show -> reads.prepareShow(show, access);
+            case Statement.Describe describe -> reads.prepareDescribe(describe, access);
+            case Statement.Explain explain -> planning.prepareExplain(explain, access);
+            case Statement.ExplainQuery explain -> planning.prepareExplain(explain, access);
             case Statement.CopyOut copy ->
                 CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
             case Statement.SetParameter set ->
@@ -226,17 +245,20 @@ final class ClientSession implements SqlSession {
             case Statement.Unlisten _ -> Execution.withoutRows(() -> new Result.Completion("UNLISTEN"));
             case Statement.Deallocate deallocate ->
                 Execution.withoutRows(() -> new Result.Deallocation(deallocate.name()));
-            case Statement.Subscribe subscribe -> reads.getSubscriptions().prepareSubscribe(subscribe);
-            case Statement.ExplainResult explain -> reads.getSelects().prepareExplainResult(explain);
-            case Statement.CompareQuery compare -> reads.getSelects().prepareCompare(compare);
+            case Statement.Subscribe subscribe -> reads.getSubscriptions().prepareSubscribe(subscribe, access);
+            case Statement.ExplainResult explain -> reads.getSelects().prepareExplainResult(explain, access);
+            case Statement.CompareQuery compare -> reads.getSelects().prepareCompare(compare, access);
             case Statement.DeclareCursor declare ->
                 cursors.prepareDeclare(declare, prepareExecution(declare.source(), batcher));
             case Statement.Fetch fetch -> cursors.prepareFetch(fetch);
             case Statement.CloseCursor close -> prepareLocal("CLOSE CURSOR", () -> cursors.closeCursor(close.name()));
-            case Statement.Analyze analyze -> planning.prepareAnalyze(analyze);
+            case Statement.Analyze analyze -> planning.prepareAnalyze(analyze, access);
             case Statement.ResumeQuery resume -> Execution.withoutRows(() -> writes.resumeQuery(resume));
             case Statement.CreateUser create -> Execution.withoutRows(() -> writes.createUser(create));
             case Statement.AlterUser alter -> Execution.withoutRows(() -> writes.alterUser(alter));
+            case Statement.CreateRole create -> Execution.withoutRows(() -> writes.createRole(create));
+            case Statement.AlterRole alter -> Execution.withoutRows(() -> writes.alterRole(alter));
+            case Statement.Grant grant -> Execution.withoutRows(() -> writes.changeGrants(grant));
         };
     }
 
@@ -251,8 +273,10 @@ final class ClientSession implements SqlSession {
     private final class SessionLookup implements PreparedLookup {
         private final IndexLookup lookup;
         private final Statement statement;
+        private final ReadAccess access;
 
-        SessionLookup(IndexLookup lookup, Statement statement) {
+        SessionLookup(IndexLookup lookup, Statement statement, ReadAccess access) {
+            this.access = access;
             this.lookup = lookup;
             this.statement = statement;
         }
@@ -271,12 +295,13 @@ final class ClientSession implements SqlSession {
                     : new Execution(bound.getColumns(), new Execution.Action() {
                         @Override
                         public Result execute() throws InterruptedException {
-                            return executeIfPermitted(statement, () -> new Result.Rows(bound.openRows()));
+                            return executeIfPermitted(statement, access, () -> new Result.Rows(bound.openRows()));
                         }
 
                         @Override
                         public @Nullable List<List<@Nullable Object>> tryReadRows() {
                             checkSession(statement);
+                            access.checkStillPermitted(control.getCatalog());
                             lastStatementReadOnly = true;
                             return bound.tryReadRows();
                         }

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamSampler;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -12,18 +13,20 @@ import io.bullpen.session.status.StatisticsView;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.sql.Statement;
-import io.bullpen.sql.binder.QueryTranslator;
 import io.bullpen.statistics.StreamSample;
 import java.util.ArrayList;
 import java.util.List;
 
 /** {@code ANALYZE} and {@code EXPLAIN}. */
 record PlanningCommands(ClusterControl control, StreamSampler sampler) {
-    Execution prepareAnalyze(Statement.Analyze statement) {
-        Catalog catalog = control.getCatalog();
+    Execution prepareAnalyze(Statement.Analyze statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
         List<Table> tables = statement.table() == null
-                ? CatalogLookup.listTables(catalog)
+                ? CatalogLookup.listTables(catalog).stream()
+                        .filter(table -> access.canRead(table.name()))
+                        .toList()
                 : List.of(CatalogLookup.requireTable(catalog, statement.table()));
+        tables.forEach(table -> access.checkRead(table.name()));
         return new Execution(StatisticsView.describeSamples(List.of()).columns(), () -> {
             List<StreamSample> samples = new ArrayList<>();
             for (Table table : tables) {
@@ -36,19 +39,21 @@ record PlanningCommands(ClusterControl control, StreamSampler sampler) {
         });
     }
 
-    Execution prepareExplain(Statement.Explain statement) {
-        Catalog catalog = control.getCatalog();
-        LogicalPlan plan = QueryTranslator.translateQuery(
-                statement.query(), CatalogLookup.listTables(catalog), CatalogLookup.collectDefinitions(catalog));
+    Execution prepareExplain(Statement.Explain statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
+        LogicalPlan plan = access.translateQuery(statement.query());
+        access.checkTables(plan);
         return new Execution(QueryExplanation.COLUMNS, () -> {
             ensureSample(catalog, plan);
             return toResult(QueryExplanation.explainSelect(control, catalog, statement, plan));
         });
     }
 
-    Execution prepareExplain(Statement.ExplainQuery statement) {
-        Catalog catalog = control.getCatalog();
+    Execution prepareExplain(Statement.ExplainQuery statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
+        access.checkRead(statement.name());
         QueryEntry entry = CatalogLookup.requireQuery(catalog, statement.name());
+        access.checkTables(entry.query().plan());
         return new Execution(QueryExplanation.COLUMNS, () -> {
             ensureSample(catalog, entry.query().plan());
             return toResult(

@@ -5,6 +5,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.index.IndexLookup;
 import io.bullpen.session.index.Indexes;
 import io.bullpen.session.status.ActivityViews;
@@ -43,17 +44,18 @@ final class ReadCommands {
         this.selects = selects;
     }
 
-    Execution prepareSelect(Statement.Select statement) {
+    Execution prepareSelect(Statement.Select statement, ReadAccess access) {
         SqlText sql = statement.query();
         IndexLookup lookup = IndexLookup.tryCreate(indexes, sql.text());
         IndexLookup.Bound bound = lookup == null ? null : lookup.bindLiterals(List.of());
-        if (bound != null) {
+        if (lookup != null && bound != null && access.getCatalog().indexes().containsKey(lookup.getIndexName())) {
+            access.checkRead(lookup.getIndexName());
             return new Execution(bound.getColumns(), () -> new Result.Rows(bound.openRows()));
         }
-        if (!SystemCatalog.isSystemQuery(sql, control.getCatalog())) {
-            return selects.prepareSelect(sql);
+        if (!SystemCatalog.isSystemQuery(sql, access.getCatalog())) {
+            return selects.prepareSelect(sql, access);
         }
-        SessionContext context = settings.createContext(control.getCatalog());
+        SessionContext context = settings.createContext(access);
         return new Execution(
                 SystemCatalog.describeColumns(sql, context),
                 () -> new Result.Rows(selects.openComputedRows(SystemCatalog.readRows(sql, context))));
@@ -71,31 +73,32 @@ final class ReadCommands {
         return selects;
     }
 
-    Execution prepareShow(Statement.Show statement) {
+    Execution prepareShow(Statement.Show statement, ReadAccess access) {
         if (statement.subject().equals("steps") || statement.subject().equals("threads")) {
-            return prepareActivity(statement.subject().equals("steps"));
+            return prepareActivity(statement.subject().equals("steps"), access);
         }
         if (statement.subject().equals("indexes")) {
-            return returnRows(indexes.listIndexes());
+            return returnRows(indexes.listIndexes(access));
         }
-        return returnRows(new StatusViews(control.getCatalog(), control.getStatus())
+        return returnRows(new StatusViews(access, control.getStatus())
                 .findView(statement.subject())
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, INDEXES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, HISTORY, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, INDEXES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, ROLES, GRANTS, HISTORY, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 
-    Execution prepareDescribe(Statement.Describe statement) {
+    Execution prepareDescribe(Statement.Describe statement, ReadAccess access) {
+        access.checkDescribe(statement.name());
         return returnRows(
-                ObjectDescription.describeObject(control.getCatalog(), control.getStatus(), namespace, statement));
+                ObjectDescription.describeObject(access.getCatalog(), control.getStatus(), namespace, statement));
     }
 
-    private Execution prepareActivity(boolean listsSteps) {
+    private Execution prepareActivity(boolean listsSteps, ReadAccess access) {
         Function<List<WorkerActivity>, ResultTable> view = workers -> {
             ActivityViews views = new ActivityViews(control.getCatalog(), workers);
-            return listsSteps ? views.listSteps() : views.listThreads();
+            return listsSteps ? views.listSteps(access::canReadStreams) : views.listThreads();
         };
         return new Execution(
                 view.apply(List.of()).columns(),

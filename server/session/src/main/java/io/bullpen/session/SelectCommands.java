@@ -10,6 +10,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
@@ -87,8 +88,8 @@ final class SelectCommands {
         this.notices = notices;
     }
 
-    Execution prepareSelect(SqlText sql) {
-        Catalog catalog = control.getCatalog();
+    Execution prepareSelect(SqlText sql, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
         Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
         List<Table> relations = new ArrayList<>(CommittedRows.listRelations(catalog));
         // A user's table, view or query hides the list of the same name.
@@ -97,7 +98,8 @@ final class SelectCommands {
                         && !catalog.indexes().containsKey(list.name())
                         && CatalogLookup.findTable(catalog, list.name()).isEmpty())
                 .forEach(relations::add);
-        BoundedQuery query = QueryTranslator.translateSelect(sql, relations, definitions, clock.instant());
+        BoundedQuery query =
+                QueryTranslator.translateSelect(sql, relations, definitions, clock.instant(), access::checkRead);
         StreamTable source = query.plan().findStream();
         boolean needsLeader =
                 source.timeColumnIndex() >= 0 || query.streamInput() != null || StatusViews.RELATIONS.contains(source);
@@ -107,7 +109,7 @@ final class SelectCommands {
         if (query.streamInput() != null) {
             checkStreamInput(query, query.streamInput());
         }
-        return new Execution(query.columns(), () -> new Result.Rows(openRows(catalog, query)));
+        return new Execution(query.columns(), () -> new Result.Rows(openRows(access, query)));
     }
 
     /** Returns a cursor that holds a reservation for {@code rows} until it is closed. */
@@ -120,9 +122,9 @@ final class SelectCommands {
         });
     }
 
-    Execution prepareExplainResult(Statement.ExplainResult statement) {
-        Catalog catalog = control.getCatalog();
-        QueryLineage query = QueryLineage.of(catalog, CatalogLookup.requireQuery(catalog, statement.query()));
+    Execution prepareExplainResult(Statement.ExplainResult statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
+        QueryLineage query = requireReplayable(statement.query(), access);
         var condition = new ResultCondition(
                 statement.query(), statement.condition(), CatalogLookup.collectDefinitions(catalog), clock.instant());
         return new Execution(
@@ -131,18 +133,26 @@ final class SelectCommands {
                         INSPECTION_MEBIBYTES, () -> new ResultLineage(createReplay(1), query, condition, notices))));
     }
 
-    Execution prepareCompare(Statement.CompareQuery statement) {
-        Catalog catalog = control.getCatalog();
-        QueryLineage query = QueryLineage.of(catalog, CatalogLookup.requireQuery(catalog, statement.query()));
+    Execution prepareCompare(Statement.CompareQuery statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
+        QueryLineage query = requireReplayable(statement.query(), access);
         Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
-        LogicalPlan proposed =
-                QueryTranslator.translateQuery(statement.proposed(), CatalogLookup.listTables(catalog), definitions);
+        LogicalPlan proposed = access.translateQuery(statement.proposed());
         var condition = new ResultCondition(statement.query(), statement.condition(), definitions, clock.instant());
         return new Execution(
                 ResultDifferences.COLUMNS,
                 () -> new Result.Rows(budget.openCursor(
                         INSPECTION_MEBIBYTES,
                         () -> new ResultDifferences(createReplay(2), query, proposed, condition, notices))));
+    }
+
+    /** A replay reads the source records of every version of the query {@code name}. */
+    private static QueryLineage requireReplayable(String name, ReadAccess access) {
+        access.checkRead(name);
+        QueryLineage query =
+                QueryLineage.of(access.getCatalog(), CatalogLookup.requireQuery(access.getCatalog(), name));
+        query.versions().forEach(version -> access.checkTables(version.query().plan()));
+        return query;
     }
 
     private Replay createReplay(int cursorCount) {
@@ -153,8 +163,9 @@ final class SelectCommands {
         return Instant.EPOCH.until(clock.instant()).toNanos();
     }
 
-    private ResultCursor<List<@Nullable Object>> openRows(Catalog catalog, BoundedQuery query)
+    private ResultCursor<List<@Nullable Object>> openRows(ReadAccess access, BoundedQuery query)
             throws InterruptedException {
+        Catalog catalog = access.getCatalog();
         if (query.streamInput() != null) {
             return openRangeAggregation(catalog, query, query.streamInput());
         }
@@ -186,7 +197,7 @@ final class SelectCommands {
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
             LocalSelect select = new LocalSelect(query, indexInputs.copyJoinedIndexes(reservation));
             ResultCursor<List<@Nullable Object>> input =
-                    index == null ? openStoredRows(catalog, query.plan(), reservation) : indexInputs.openScan(index);
+                    index == null ? openStoredRows(access, query.plan(), reservation) : indexInputs.openScan(index);
             return select.transformRows(input, reservation).mapBatches(batch -> {
                 batchMemory.setBytes(
                         batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
@@ -219,7 +230,8 @@ final class SelectCommands {
     }
 
     private ResultCursor<List<@Nullable Object>> openStoredRows(
-            Catalog catalog, LogicalPlan plan, LongConsumer reservation) throws InterruptedException {
+            ReadAccess access, LogicalPlan plan, LongConsumer reservation) throws InterruptedException {
+        Catalog catalog = access.getCatalog();
         String name = plan.findStream().name();
         if (name.equals(BoundedQuery.NO_TABLE)) {
             return ResultCursor.of(List.of(List.of()));
@@ -231,7 +243,7 @@ final class SelectCommands {
         Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
         return entry.isPresent()
                 ? CommittedRows.openSnapshot(log, control, entry.get(), LocalSelect.findScanFilter(plan))
-                : ResultCursor.of(new StatusViews(catalog, control.getStatus())
+                : ResultCursor.of(new StatusViews(access, control.getStatus())
                         .readRelation(name)
                         .rows());
     }

@@ -97,6 +97,7 @@ final class SessionCursors {
         @Override
         public List<List<@Nullable Object>> readBatch() throws InterruptedException {
             incomplete = true;
+            checkPermitted();
             Queue<List<@Nullable Object>> pendingRows = cursor.pendingRows();
             while (remainingCount > 0
                     && (!pendingRows.isEmpty()
@@ -115,6 +116,11 @@ final class SessionCursors {
             }
             incomplete = !batch.isEmpty();
             return batch;
+        }
+
+        @Override
+        public void checkPermitted() {
+            cursor.source().checkPermitted();
         }
 
         @Override

@@ -1,8 +1,8 @@
 package io.bullpen.session;
 
-import io.bullpen.catalog.Catalog;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.system.SessionContext;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
@@ -191,9 +191,10 @@ final class SessionSettings {
                 name, Setting.findSetting(name).map(this::getValue).orElse(null));
     }
 
-    SessionContext createContext(Catalog catalog) {
+    SessionContext createContext(ReadAccess access) {
         return new SessionContext(
-                catalog,
+                access.getCatalog(),
+                access::canRead,
                 user,
                 Arrays.stream(Setting.values()).collect(Collectors.toMap(Setting::getSqlName, this::getValue)));
     }

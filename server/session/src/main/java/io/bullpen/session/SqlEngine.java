@@ -31,6 +31,7 @@ public final class SqlEngine implements SqlService {
     private final boolean authenticated;
     private final Lock applyLock = new ReentrantLock(true);
     private final ReadBudget readBudget;
+    private final ConnectionCounts connections = new ConnectionCounts();
 
     /** Creates an engine for which every user is an administrator. */
     public SqlEngine(ClusterControl control, LogService log, Namespace namespace, InstantSource clock) {
@@ -101,6 +102,7 @@ public final class SqlEngine implements SqlService {
                 writes,
                 new ProjectCommands(writes, applyLock, notices),
                 new PlanningCommands(control, editor.getSampler()),
+                connections,
                 notices);
     }
 

@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * an interrupt cancels them. Errors for the user are {@code QueryException}s.
  */
 public interface SqlSession extends AutoCloseable {
-    /** Applies the settings with which the client connected, to which {@code RESET} returns. */
+    /** Admits the authenticated client within its ceiling of connections, and applies its settings, to which {@code RESET} returns. */
     void applyStartupParameters(Map<String, String> parameters);
 
     /**
      * Throws if the user was dropped, or another session changed the user's password. Any thread may call it. A server
-     * calls it periodically, to end a session that is idle or waits for rows.
+     * calls it periodically, to end a session that is idle or waits for rows. It also makes a waiting read fail whose right was revoked.
      */
     void checkAuthorization();
 

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.plan.table.Table;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class StatementParameters {
     private final Catalog catalog;
 
-    StatementParameters(Catalog catalog) {
-        this.catalog = catalog;
+    private final ReadAccess access;
+
+    StatementParameters(ReadAccess access) {
+        this.access = access;
+        this.catalog = access.getCatalog();
     }
 
     List<InferredParameter> inferParameters(String sql) {
@@ -47,18 +51,20 @@ final class StatementParameters {
             }
             case Statement.DeclareCursor declare -> bindStatement(declare.source());
             case Statement.CopyOut copy -> bindStatement(copy.source());
-            case Statement.Subscribe subscribe ->
+            case Statement.Subscribe subscribe -> {
+                access.checkRead(subscribe.query());
                 bindFilter(
                         subscribe.filter(),
                         subscribe.query(),
                         CommittedRows.listColumns(SubscribeCommands.requireQuery(catalog, subscribe.query())
                                 .query()));
+            }
             case Statement.Insert insert -> {
-                Table table = CatalogLookup.requireTable(catalog, insert.table());
+                Table table = requireTable(insert.table());
                 insert.rows().forEach(values -> bindAssignments(table, insert.columns(), values));
             }
             case Statement.Update update -> {
-                Table table = CatalogLookup.requireTable(catalog, update.table());
+                Table table = requireTable(update.table());
                 bindAssignments(
                         table,
                         update.assignments().keySet(),
@@ -69,19 +75,29 @@ final class StatementParameters {
                 bindFilter(
                         delete.filter(),
                         delete.table(),
-                        CatalogLookup.requireTable(catalog, delete.table()).columns());
+                        requireTable(delete.table()).columns());
             default -> {
                 // In other statements a parameter stands for a string, such as a password.
             }
         }
     }
 
+    private Table requireTable(String name) {
+        access.checkRead(name);
+        return CatalogLookup.requireTable(catalog, name);
+    }
+
     private void bindQuery(SqlText query) {
         var _ = QueryTranslator.translateSelect(
-                query, CommittedRows.listRelations(catalog), CatalogLookup.collectDefinitions(catalog), Instant.EPOCH);
+                query,
+                CommittedRows.listRelations(catalog),
+                CatalogLookup.collectDefinitions(catalog),
+                Instant.EPOCH,
+                access::checkRead);
     }
 
     private void bindResultCondition(String query, SqlText condition) {
+        access.checkRead(query);
         var _ = new ResultCondition(query, condition, CatalogLookup.collectDefinitions(catalog), Instant.EPOCH)
                 .bindPredicate(
                         CatalogLookup.requireQuery(catalog, query).query().plan());

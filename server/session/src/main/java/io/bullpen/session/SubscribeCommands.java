@@ -7,6 +7,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -33,8 +34,9 @@ record SubscribeCommands(ResultFeeds feeds, Indexes indexes) {
         return CatalogLookup.requireQuery(catalog, index == null ? name : index.query());
     }
 
-    Execution prepareSubscribe(Statement.Subscribe statement) {
-        Catalog catalog = feeds.getControl().getCatalog();
+    Execution prepareSubscribe(Statement.Subscribe statement, ReadAccess access) {
+        Catalog catalog = access.getCatalog();
+        access.checkRead(statement.query());
         QueryEntry entry = requireQuery(catalog, statement.query());
         IndexEntry index = catalog.indexes().get(statement.query());
         List<Column> columns = CommittedRows.listColumns(entry.query());

@@ -7,6 +7,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.CatalogEditor;
+import io.bullpen.lifecycle.access.RoleChanges;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.schema.RowEdit;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
 final class WriteCommands {
@@ -100,6 +102,7 @@ final class WriteCommands {
             case VIEW, FUNCTION -> dropDefinition(statement);
             case INDEX -> dropIndex(statement);
             case USER -> dropUser(statement);
+            case ROLE -> changeRoles("DROP ROLE", List.of(statement.name()), roles -> roles.dropRole(statement));
         };
     }
 
@@ -180,6 +183,28 @@ final class WriteCommands {
     private Result dropUser(Statement.Drop statement) throws InterruptedException {
         awaitChange(notices -> editor.dropUser(statement, user, notices));
         return new Result.Completion("DROP USER");
+    }
+
+    Result createRole(Statement.CreateRole statement) throws InterruptedException {
+        return changeRoles("CREATE ROLE", List.of(statement.name()), roles -> roles.createRole(statement));
+    }
+
+    Result alterRole(Statement.AlterRole statement) throws InterruptedException {
+        return changeRoles("ALTER ROLE", List.of(statement.name()), roles -> roles.alterRole(statement));
+    }
+
+    Result changeGrants(Statement.Grant statement) throws InterruptedException {
+        return changeRoles(
+                statement.revokes() ? "REVOKE" : "GRANT",
+                Stream.concat(statement.names().stream(), statement.grantees().stream())
+                        .toList(),
+                roles -> roles.changeGrants(statement));
+    }
+
+    private Result changeRoles(String tag, List<String> names, Function<RoleChanges, CompletableFuture<Catalog>> change)
+            throws InterruptedException {
+        awaitChange(notices -> editor.changeRoles(names, change, user, notices));
+        return new Result.Completion(tag);
     }
 
     Result addColumn(Statement.AddColumn statement) throws InterruptedException {

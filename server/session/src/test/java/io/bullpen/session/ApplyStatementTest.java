@@ -268,7 +268,7 @@ class ApplyStatementTest extends SessionFixture {
     @Test
     void limitsAnalystToOwnObjects() throws Exception {
         applyFiles("");
-        execute("CREATE USER ann PASSWORD 'a long password'");
+        execute("CREATE USER ann PASSWORD 'a long password'; GRANT SELECT ON listed TO ann");
         try (SqlSession ann = new SqlEngine(control, log, Namespace.DEFAULT, InstantSource.system(), true)
                 .openSession("ann", _ -> {})) {
             for (String name : List.of("first_view", "second_view")) {

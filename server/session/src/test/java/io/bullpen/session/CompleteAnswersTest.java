@@ -17,6 +17,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.read.CommittedRows;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.simulation.Simulator;
@@ -364,7 +365,7 @@ class CompleteAnswersTest extends SessionFixture {
 
     @Test
     void keepsTheTimeOfAParameterThatALaterUseCastsToADate() {
-        var parameters = new StatementParameters(control.catalog)
+        var parameters = new StatementParameters(ReadAccess.ofAdministrator(control.catalog))
                 .inferParameters(
                         "SELECT 1 FROM trades WHERE ts >= $1 AND ts::date = $1::date AND ($2 IS NULL OR ts::date = CAST($2 AS DATE))");
 
@@ -435,7 +436,7 @@ class CompleteAnswersTest extends SessionFixture {
 
     @Test
     void keepsTheIntegerTypeThatAnotherUseRequiresOfAnEpochBound() {
-        var parameters = new StatementParameters(control.catalog)
+        var parameters = new StatementParameters(ReadAccess.ofAdministrator(control.catalog))
                 .inferParameters(
                         "SELECT 1 FROM trades WHERE EXTRACT(EPOCH FROM ts) >= $1 AND ts < TO_TIMESTAMP_LTZ($1, 0)");
 
@@ -566,8 +567,9 @@ class CompleteAnswersTest extends SessionFixture {
             """)
     void infersATypeAndAWholeSampleThatSuitEveryUse(String sql, TypeKind expectedKind) throws InterruptedException {
         execute("CREATE TABLE fills (i INT PRIMARY KEY, n DECIMAL(9, 2), x DOUBLE, ts TIMESTAMP(3))");
-        var parameter =
-                new StatementParameters(control.catalog).inferParameters(sql).getFirst();
+        var parameter = new StatementParameters(ReadAccess.ofAdministrator(control.catalog))
+                .inferParameters(sql)
+                .getFirst();
 
         assertThat(parameter.type().kind()).isEqualTo(expectedKind);
         assertThat(parameter.sample()).isEqualTo("1");

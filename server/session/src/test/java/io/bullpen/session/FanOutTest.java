@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.fanout.ResultFeeds;
 import io.bullpen.session.index.Indexes;
 import io.bullpen.session.value.ReadBudget;
@@ -150,10 +151,12 @@ class FanOutTest extends LiveFixture {
         return null;
     }
 
-    private static ResultCursor<List<Object>> subscribe(SubscribeCommands commands, String sql)
-            throws InterruptedException {
+    private ResultCursor<List<Object>> subscribe(SubscribeCommands commands, String sql) throws InterruptedException {
         var statement = (Statement.Subscribe) StatementParser.parseStatement(SqlText.of(sql));
-        return ((Result.Rows) commands.prepareSubscribe(statement).action().execute()).cursor();
+        return ((Result.Rows) commands.prepareSubscribe(statement, ReadAccess.ofAdministrator(control.catalog))
+                        .action()
+                        .execute())
+                .cursor();
     }
 
     private static List<Long> listExpected(int rowCount, Set<Integer> keys) {

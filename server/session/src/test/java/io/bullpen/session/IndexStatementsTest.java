@@ -218,7 +218,7 @@ class IndexStatementsTest extends IndexFixture {
 
     @Test
     void letsOnlyTheOwnerOfAQueryChangeItsIndexes() throws InterruptedException {
-        execute(CREATE_INDEX + "; CREATE USER ann PASSWORD 'a long password'");
+        execute(CREATE_INDEX + "; CREATE USER ann PASSWORD 'a long password'; GRANT SELECT ON trades, latest TO ann");
         try (SqlSession ann = addEngine(64, true).openSession("ann", _ -> {})) {
             for (String sql : List.of("CREATE INDEX other ON q (symbol)", "DROP INDEX latest")) {
                 assertThatThrownBy(() -> executeAs(ann, sql)).hasMessageContaining("permission denied");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.QueryException;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
@@ -121,7 +122,10 @@ class ReadMemoryTest extends SessionFixture {
     private ResultCursor<?> openCursor(String sql, ReadBudget budget) throws InterruptedException {
         var commands = new SelectCommands(
                 control, log, Namespace.DEFAULT, () -> Instant.EPOCH, budget, createIndexes(), notices::add);
-        return ((Result.Rows) commands.prepareSelect(SqlText.of(sql)).action().execute()).cursor();
+        return ((Result.Rows) commands.prepareSelect(SqlText.of(sql), ReadAccess.ofAdministrator(control.catalog))
+                        .action()
+                        .execute())
+                .cursor();
     }
 
     private void appendResults(int rowCount, String symbol) throws InterruptedException {

@@ -231,7 +231,7 @@ class ReadStatementsTest extends SessionFixture {
 
     @Test
     void sendsNoRowToDroppedUser() throws InterruptedException {
-        execute("CREATE USER ann PASSWORD 'secret'");
+        execute("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON q TO ann");
         SqlEngine secured = new SqlEngine(control, log, Namespace.DEFAULT, InstantSource.system(), true);
         try (SqlSession session = secured.openSession("ann", notices::add)) {
             var rows = (Result.Rows) session.parseCommands("SUBSCRIBE q")

@@ -8,6 +8,7 @@ import io.bullpen.sql.lexer.Token;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -22,12 +23,19 @@ final class DefinitionExpander {
 
     private final Map<String, Definition> definitions;
     private final Set<String> activeNames = new HashSet<>();
+    private final RelationCheck relationCheck;
     private QuerySyntax syntax;
     private int expansionCount;
     private int expandedLength;
 
-    DefinitionExpander(QuerySyntax statementSyntax, Map<String, Definition> definitions) {
+    /** {@code action} receives the relations that are named within {@code depth} definitions, and may refuse one. */
+    record RelationCheck(int depth, Consumer<String> action) {
+        static final RelationCheck NONE = new RelationCheck(0, _ -> {});
+    }
+
+    DefinitionExpander(QuerySyntax statementSyntax, Map<String, Definition> definitions, RelationCheck relationCheck) {
         this.definitions = definitions;
+        this.relationCheck = relationCheck;
         syntax = statementSyntax;
     }
 
@@ -43,6 +51,18 @@ final class DefinitionExpander {
     @Nullable
     Definition findDefinition(SqlIdentifier name) {
         return SqlNodes.hasName(name, name.names.getLast()) ? definitions.get(name.names.getLast()) : null;
+    }
+
+    /** Must precede the use of the table or view called {@code name}, so that no error reveals its columns. */
+    void checkRelation(SqlNode use, String name) {
+        if (activeNames.size() == relationCheck.depth()) {
+            try {
+                relationCheck.action().accept(name);
+            } catch (QueryException error) {
+                throw syntax.getToken(use.getParserPosition())
+                        .createError(error.getState(), String.valueOf(error.getMessage()));
+            }
+        }
     }
 
     /** Applies {@code binder} to the text of {@code definition}. An error in that text gets the position of {@code use}. */

@@ -29,8 +29,16 @@ final class QueryBinder {
     }
 
     QueryBinder(SqlText text, Map<String, Definition> definitions, @Nullable Instant statementTime) {
+        this(text, definitions, statementTime, DefinitionExpander.RelationCheck.NONE);
+    }
+
+    QueryBinder(
+            SqlText text,
+            Map<String, Definition> definitions,
+            @Nullable Instant statementTime,
+            DefinitionExpander.RelationCheck relationCheck) {
         syntax = new QuerySyntax(text);
-        context = new BindingContext(new DefinitionExpander(syntax, definitions), statementTime);
+        context = new BindingContext(new DefinitionExpander(syntax, definitions, relationCheck), statementTime);
     }
 
     LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {

@@ -10,6 +10,7 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
+import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import java.time.Instant;
@@ -18,8 +19,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Binds queries and expressions to table definitions. */
@@ -41,7 +45,27 @@ public final class QueryTranslator {
     /** Translates the SELECT of a standing query, which may use {@code definitions} by name. */
     public static LogicalPlan translateQuery(
             SqlText query, Collection<? extends Table> tables, Map<String, Definition> definitions) {
-        return new QueryBinder(query, definitions, null).bindStandingQuery(tables);
+        return translateQuery(query, tables, definitions, _ -> {});
+    }
+
+    /** {@code relationCheck} receives each table and view that the text of {@code query} itself names, and may refuse it. */
+    public static LogicalPlan translateQuery(
+            SqlText query,
+            Collection<? extends Table> tables,
+            Map<String, Definition> definitions,
+            Consumer<String> relationCheck) {
+        return new QueryBinder(query, definitions, null, new DefinitionExpander.RelationCheck(0, relationCheck))
+                .bindStandingQuery(tables);
+    }
+
+    /** Returns the tables and views that the text of {@code view} itself names. */
+    public static Set<String> listInputs(
+            String view, Collection<? extends Table> tables, Map<String, Definition> definitions) {
+        Set<String> names = new TreeSet<>();
+        SqlText use = SqlText.of("SELECT * FROM " + SqlScript.quoteIdentifier(view));
+        var _ = new QueryBinder(use, definitions, null, new DefinitionExpander.RelationCheck(1, names::add))
+                .bindView(tables);
+        return names;
     }
 
     /** Translates a SELECT that runs once, which may read stored rows, call NOW() and have ORDER BY and LIMIT. */
@@ -50,7 +74,19 @@ public final class QueryTranslator {
             Collection<? extends Table> tables,
             Map<String, Definition> definitions,
             Instant statementTime) {
-        return new QueryBinder(query, definitions, statementTime).bindBoundedQuery(tables);
+        return translateSelect(query, tables, definitions, statementTime, _ -> {});
+    }
+
+    /** Takes a {@code relationCheck} like {@link #translateQuery(SqlText, Collection, Map, Consumer)}. */
+    public static BoundedQuery translateSelect(
+            SqlText query,
+            Collection<? extends Table> tables,
+            Map<String, Definition> definitions,
+            Instant statementTime,
+            Consumer<String> relationCheck) {
+        return new QueryBinder(
+                        query, definitions, statementTime, new DefinitionExpander.RelationCheck(0, relationCheck))
+                .bindBoundedQuery(tables);
     }
 
     /** Validates a view, and derives its columns. */
@@ -58,8 +94,11 @@ public final class QueryTranslator {
             Statement.CreateView view,
             String owner,
             Collection<? extends Table> tables,
-            Map<String, Definition> definitions) {
-        LogicalPlan plan = new QueryBinder(view.query(), definitions, null).bindView(tables);
+            Map<String, Definition> definitions,
+            Consumer<String> relationCheck) {
+        LogicalPlan plan = new QueryBinder(
+                        view.query(), definitions, null, new DefinitionExpander.RelationCheck(0, relationCheck))
+                .bindView(tables);
         List<Column> selected = plan.columns();
         List<String> names = view.columnNames().isEmpty()
                 ? selected.stream().map(Column::name).toList()

@@ -291,16 +291,19 @@ final class RelationBinder {
     /** In a SELECT that runs once, the table of a query's committed rows hides its definition, except from a view. */
     private Definition.@Nullable View findView(SqlIdentifier name) {
         DefinitionExpander expander = context.getExpander();
-        return expander.findDefinition(name) instanceof Definition.View view
-                        && (expander.isExpanding()
-                                || tables.stream().noneMatch(table -> SqlNodes.hasName(name, table.name())))
-                ? view
-                : null;
+        if (expander.findDefinition(name) instanceof Definition.View view
+                && (expander.isExpanding()
+                        || tables.stream().noneMatch(table -> SqlNodes.hasName(name, table.name())))) {
+            expander.checkRelation(name, view.name());
+            return view;
+        }
+        return null;
     }
 
     private Table resolveTable(SqlIdentifier name) {
         for (Table table : tables) {
             if (SqlNodes.hasName(name, table.name())) {
+                context.getExpander().checkRelation(name, table.name());
                 return table;
             }
         }

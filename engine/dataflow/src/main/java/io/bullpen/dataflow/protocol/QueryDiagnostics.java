@@ -66,7 +66,7 @@ public record QueryDiagnostics(
 
     private static Optional<Long> findMaxStateBytes(Catalog catalog, int queryId) {
         return Optional.ofNullable(catalog.queries().get(queryId))
-                .map(entry -> entry.limits().maxStateBytes());
+                .map(entry -> catalog.getLimits(entry).maxStateBytes());
     }
 
     QueryDiagnostics withoutLoads() {

@@ -17,6 +17,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.transaction.ChangeContext;
@@ -48,6 +49,7 @@ public record IndexChanges(ChangeContext context, SessionUser actor) {
         QueryEntry query = requireQuery(statement.query());
         // An index restricts the changes of its query.
         actor.checkOwner(catalog, statement.query());
+        new ReadAccess(catalog, actor).checkRead(statement.query());
         checkColumns(query, statement.columns());
         if (catalog.indexes().size() >= MAX_INDEX_COUNT) {
             throw new QueryException(

@@ -10,6 +10,8 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.access.QueryCeilings;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.lookup.PlanningContexts;
@@ -28,7 +30,6 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.ObjectKind;
 import io.bullpen.sql.Statement.OnExisting;
 import io.bullpen.sql.ValueText;
-import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +104,8 @@ public final class QueryCreation {
     }
 
     private CompletableFuture<Catalog> replaceQuery(Statement.CreateQuery statement, QueryEntry existing) {
+        new QueryCeilings(context.catalog(), existing.owner())
+                .checkLimits(statement.options().limits());
         LogicalPlan translated = translateQuery(statement.query());
         LogicalPlan stored = existing.query().plan();
         LogicalPlan plan = translated.isEquivalentTo(stored) ? stored : translated;
@@ -126,6 +129,9 @@ public final class QueryCreation {
         if (statement.options().findTopic() != null) {
             owner.checkAdministrator(context.catalog(), "choose a result topic");
         }
+        QueryCeilings ceilings = new QueryCeilings(context.catalog(), owner.name());
+        ceilings.checkLimits(statement.options().limits());
+        ceilings.checkQueryCount(versions.size() + 1);
         QueryRemoval.checkHasEnded(context.catalog(), statement.name());
         Supplier<CompletableFuture<Void>> topicRemoval = OutputTopics.prepareRemoval(context, statement.name());
         LogicalPlan plan = translateQuery(statement.query());
@@ -182,10 +188,7 @@ public final class QueryCreation {
     }
 
     private LogicalPlan translateQuery(SqlText query) {
-        return QueryTranslator.translateQuery(
-                query,
-                CatalogLookup.listTables(context.catalog()),
-                CatalogLookup.collectDefinitions(context.catalog()));
+        return new ReadAccess(context.catalog(), owner).translateQuery(query);
     }
 
     private CompletableFuture<Void> startQueries() {

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dependents;
@@ -41,7 +42,12 @@ public record DefinitionChanges(ChangeContext context, SessionUser actor) {
         Map<String, Definition> definitions = CatalogLookup.collectDefinitions(catalog);
         Definition definition = switch (statement) {
             case Statement.CreateView view ->
-                QueryTranslator.translateView(view, owner, CatalogLookup.listTables(catalog), definitions);
+                QueryTranslator.translateView(
+                        view,
+                        owner,
+                        CatalogLookup.listTables(catalog),
+                        definitions,
+                        new ReadAccess(catalog, actor)::checkRead);
             case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, owner, definitions);
         };
         if (existing.isPresent()) {

@@ -113,7 +113,7 @@ final class QueryLimiter {
                 .filter(violation -> queries.stream()
                         .anyMatch(entry -> entry.query().id() == violation.getKey()
                                 && Objects.equals(
-                                        entry.limits().maxStateBytes(),
+                                        control.getCatalog().getLimits(entry).maxStateBytes(),
                                         violation.getValue().maxStateBytes())))
                 .max(Map.Entry.comparingByKey())
                 .ifPresent(newest ->
@@ -138,7 +138,8 @@ final class QueryLimiter {
             long rowCount = sample.rowCounts().getOrDefault(id, 0L)
                     - baseline.rowCounts().getOrDefault(id, 0L);
             long rate = (long) (rowCount / Math.max(elapsedSeconds, RATE_INTERVAL_SECONDS));
-            long limit = Objects.requireNonNullElse(entry.limits().maxOutputRate(), DEFAULT_MAX_OUTPUT_RATE);
+            long limit = Objects.requireNonNullElse(
+                    control.getCatalog().getLimits(entry).maxOutputRate(), DEFAULT_MAX_OUTPUT_RATE);
             if (rate > limit) {
                 violations.put(
                         id,

@@ -101,6 +101,7 @@ public record ChangeContext(
             queueEntry.checkNotCanceled();
             if (latest.nextId() != catalog.nextId()
                     || !latest.users().equals(catalog.users())
+                    || !latest.roles().equals(catalog.roles())
                     || !latest.definitions().equals(catalog.definitions())
                     || !latest.indexes().equals(catalog.indexes())
                     || !latest.references().equals(catalog.references())

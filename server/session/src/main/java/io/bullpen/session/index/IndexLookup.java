@@ -101,6 +101,10 @@ public final class IndexLookup {
         return lookup == null || lookup.resolveTarget() == null ? null : lookup;
     }
 
+    public String getIndexName() {
+        return syntax.relation();
+    }
+
     /** Returns the types that the binder would infer, in the order of the parameters' numbers. */
     public List<InferredParameter> inferParameters() {
         List<InferredParameter> parameters = new ArrayList<>();

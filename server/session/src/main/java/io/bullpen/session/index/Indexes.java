@@ -8,6 +8,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.TopicDescription;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.index.IndexChanges;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.session.fanout.ResultFeeds;
@@ -103,14 +104,15 @@ public final class Indexes implements AutoCloseable {
     }
 
     /** Returns the rows of {@code SHOW INDEXES}. */
-    public ResultTable listIndexes() {
+    public ResultTable listIndexes(ReadAccess access) {
         record Row(
                 IndexEntry index,
                 IndexFollower.Status status,
                 @Nullable String saveFailure) {}
         List<Row> rows = new ArrayList<>();
-        for (IndexEntry index : control.getCatalog().indexes().values()) {
+        for (IndexEntry index : access.getCatalog().indexes().values()) {
             findRunning(index)
+                    .filter(_ -> access.canDescribe(index.name()))
                     .ifPresent(running -> rows.add(new Row(index, running.follower.getStatus(), running.saveFailure)));
         }
         return new ResultTableBuilder<>(rows)

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -21,10 +22,16 @@ import java.util.stream.Collectors;
 final class ProjectBinder {
     private final Collection<Table> tables;
     private final Map<String, Definition> definitions;
+    private final Consumer<String> relationCheck;
     private final Map<String, LogicalPlan> plans = new LinkedHashMap<>();
 
     /** {@code others} are the definitions that the declarations can use besides each other. */
-    ProjectBinder(Map<String, Declaration> declarations, Collection<Table> tables, Map<String, Definition> others) {
+    ProjectBinder(
+            Map<String, Declaration> declarations,
+            Collection<Table> tables,
+            Map<String, Definition> others,
+            Consumer<String> relationCheck) {
+        this.relationCheck = relationCheck;
         this.tables = tables;
         definitions = new LinkedHashMap<>(others);
         Map<String, Declaration> remaining = new LinkedHashMap<>(declarations);
@@ -54,10 +61,11 @@ final class ProjectBinder {
 
     private Definition bindStatement(Statement statement) {
         return switch (statement) {
-            case Statement.CreateView view -> QueryTranslator.translateView(view, "", tables, definitions);
+            case Statement.CreateView view ->
+                QueryTranslator.translateView(view, "", tables, definitions, relationCheck);
             case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, "", definitions);
             case Statement.CreateQuery query -> {
-                LogicalPlan plan = QueryTranslator.translateQuery(query.query(), tables, definitions);
+                LogicalPlan plan = QueryTranslator.translateQuery(query.query(), tables, definitions, relationCheck);
                 plans.put(query.name(), plan);
                 yield new Definition.View(query.name(), "", query.query().text(), plan.columns());
             }

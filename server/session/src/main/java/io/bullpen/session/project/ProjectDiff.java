@@ -5,6 +5,7 @@ import io.bullpen.catalog.IndexEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -33,6 +34,7 @@ public final class ProjectDiff {
 
     private final Project project;
     private final ClusterStatus status;
+    private final SessionUser user;
     private final boolean prune;
     private final Map<String, ReferenceRows> declaredRows;
     /** The objects that the files lack and the user may drop. */
@@ -58,6 +60,14 @@ public final class ProjectDiff {
                 && project.getIndexes().isEmpty()) {
             throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "no *.sql file has a CREATE statement");
         }
+        this.user = user;
+        // A difference would reveal the definition or the rows of a relation.
+        ReadAccess access = new ReadAccess(catalog, user);
+        Stream.of(project.getTables(), project.getDefinitions(), project.getIndexes())
+                .forEach(declarations -> declarations.forEach((name, declaration) -> declaration.locateErrors(() -> {
+                    access.checkDescribe(name);
+                    return name;
+                })));
         prune = statement.prune();
         declaredRows = project.readRows(notices);
         boolean isAdministrator = user.isAdministrator(catalog);
@@ -170,7 +180,12 @@ public final class ProjectDiff {
         List<Table> tables = CatalogLookup.listTables(catalog).stream()
                 .filter(table -> !managedNames.contains(table.name()))
                 .toList();
-        ProjectBinder binder = new ProjectBinder(project.getDefinitions(), tables, others);
+        ReadAccess access = new ReadAccess(catalog, user);
+        ProjectBinder binder = new ProjectBinder(project.getDefinitions(), tables, others, name -> {
+            if (!project.getDefinitions().containsKey(name)) {
+                access.checkRead(name);
+            }
+        });
         List<Change> changes = new ArrayList<>();
         for (Definition definition : binder.listDefinitions()) {
             Declaration declaration = project.getDefinitions().get(definition.name());

@@ -1,6 +1,7 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.environment.ThreadTotals;
@@ -10,14 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The lists of {@code SHOW} that the workers send on request. */
 public record ActivityViews(Catalog catalog, List<WorkerActivity> workers) {
     /** Lists the phases of the recent steps that every task of an active generation has committed. */
-    public ResultTable listSteps() {
+    public ResultTable listSteps(Predicate<DataflowEntry> isVisible) {
         List<StepPhase> phases = catalog.dataflows().values().stream()
+                .filter(isVisible)
                 .flatMap(dataflow -> Stream.ofNullable(dataflow.generation())
                         .flatMap(generation -> streamPhases(dataflow.id(), generation)))
                 .toList();

@@ -6,9 +6,11 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.lifecycle.access.QueryCeilings;
 import io.bullpen.lifecycle.lookup.QueryBindings;
 import io.bullpen.lifecycle.query.FirstWindow;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.runtime.stateless.DroppedRows;
 import io.bullpen.sql.SqlScript;
 import java.util.List;
@@ -118,9 +120,15 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
                 .map(reason -> Stream.of("'max-state'", "'max-output-rate'")
                         .filter(option -> !hasFailed() && reason.contains(option))
                         .findFirst()
-                        .map(option -> new Problem(
-                                prefix + reason + "; replace the query, or continue it without that limit",
-                                "%s WITH (%s = 'unlimited')".formatted(statement, option)))
+                        .map(option -> new QueryCeilings(catalog, entry.owner()).getCeiling(option.replace("'", ""))
+                                        == Ceilings.UNLIMITED
+                                ? new Problem(
+                                        prefix + reason + "; replace the query, or continue it without that limit",
+                                        "%s WITH (%s = 'unlimited')".formatted(statement, option))
+                                : new Problem(
+                                        prefix + reason
+                                                + "; replace the query, or raise that limit within the ceiling of its owner in SHOW ROLES, and run",
+                                        statement))
                         .orElseGet(() ->
                                 new Problem(prefix + reason + "; drop the query, or correct that and run", statement)));
     }

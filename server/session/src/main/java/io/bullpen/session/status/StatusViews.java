@@ -2,9 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.UserEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.ClusterStatus.WorkerStatus;
 import io.bullpen.data.SqlType;
@@ -12,12 +10,12 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.CheckpointStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.Planner;
-import io.bullpen.security.Credentials;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
 import io.bullpen.sql.BoundedQuery;
@@ -33,20 +31,24 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The lists of {@code SHOW}, computed from one snapshot of the cluster. */
-public record StatusViews(Catalog catalog, ClusterStatus status) {
-    private static final Map<String, Function<StatusViews, ResultTable>> VIEWS = Map.of(
-            "tables", StatusViews::listTables,
-            "queries", StatusViews::listQueries,
-            "views", StatusViews::listViews,
-            "functions", StatusViews::listFunctions,
-            "workers", StatusViews::listWorkers,
-            "watermarks", StatusViews::listWatermarks,
-            "history", StatusViews::listHistory,
-            "users", StatusViews::listUsers,
-            "tasks", StatusViews::listTasks);
+/** The lists of {@code SHOW}, computed from one snapshot of the cluster. They omit what {@code access} does not permit. */
+public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus status) {
+    private static final Map<String, Function<StatusViews, ResultTable>> VIEWS = Map.ofEntries(
+            defineView("tables", StatusViews::listTables),
+            defineView("queries", StatusViews::listQueries),
+            defineView("views", StatusViews::listViews),
+            defineView("functions", StatusViews::listFunctions),
+            defineView("workers", StatusViews::listWorkers),
+            defineView("watermarks", StatusViews::listWatermarks),
+            defineView("tasks", StatusViews::listTasks),
+            defineView("history", views -> new AccessViews(views.access).listHistory()),
+            defineView("users", views -> new AccessViews(views.access).listUsers()),
+            defineView("roles", views -> new AccessViews(views.access).listRoles()),
+            defineView("grants", views -> new AccessViews(views.access).listGrants()));
 
+    private static final String HIDDEN_CAUSE = "only users who can read its tables see the cause";
     private static final String RELATION_PREFIX = "bullpen_";
 
     /** The lists as {@code SELECT} sees them, such as {@code bullpen_queries}. */
@@ -54,10 +56,20 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
             .<Table>map(view -> BoundedQuery.describeStoredRows(
                     RELATION_PREFIX + view.getKey(),
                     view.getValue()
-                            .apply(new StatusViews(Catalog.EMPTY, new ClusterStatus(List.of())))
+                            .apply(new StatusViews(
+                                    ReadAccess.ofAdministrator(Catalog.EMPTY), new ClusterStatus(List.of())))
                             .columns()))
             .sorted(Comparator.comparing(Table::name))
             .toList();
+
+    public StatusViews(ReadAccess access, ClusterStatus status) {
+        this(access.getCatalog(), access, status);
+    }
+
+    private static Map.Entry<String, Function<StatusViews, ResultTable>> defineView(
+            String name, Function<StatusViews, ResultTable> rows) {
+        return Map.entry(name, rows);
+    }
 
     /** Returns the list that {@code SHOW} has under the lower-case {@code name}. */
     public Optional<ResultTable> findView(String name) {
@@ -70,7 +82,9 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
     }
 
     private ResultTable listViews() {
-        return new ResultTableBuilder<>(catalog.listDefinitions(Definition.View.class))
+        return new ResultTableBuilder<>(catalog.listDefinitions(Definition.View.class).stream()
+                        .filter(view -> access.canDescribe(view.name()))
+                        .toList())
                 .addText("name", Definition::name)
                 .addText("owner", Definition::owner)
                 .addText("sql", Definition::sql)
@@ -87,29 +101,11 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .build();
     }
 
-    private ResultTable listHistory() {
-        return new ResultTableBuilder<>(catalog.history().reversed())
-                .addTime("time", HistoryEntry::timeNanos)
-                .addText("user", HistoryEntry::user)
-                .addText("action", entry -> entry.action().name().toLowerCase(Locale.ROOT))
-                .addText("kind", HistoryEntry::kind)
-                .addText("name", HistoryEntry::name)
-                .addText("detail", HistoryEntry::detail)
-                .build();
-    }
-
-    private ResultTable listUsers() {
-        UserEntry builtIn = new UserEntry(Credentials.ADMINISTRATOR, "", true);
-        return new ResultTableBuilder<>(Stream.concat(Stream.of(builtIn), catalog.users().values().stream())
-                        .toList())
-                .addText("name", UserEntry::name)
-                .addText("role", user -> user.administrator() ? "administrator" : "analyst")
-                .build();
-    }
-
     public ResultTable listTables() {
         List<QueryEntry> queries = CatalogLookup.listCurrentQueries(catalog);
-        return new ResultTableBuilder<>(CatalogLookup.listTables(catalog))
+        return new ResultTableBuilder<>(CatalogLookup.listTables(catalog).stream()
+                        .filter(table -> access.canRead(table.name()))
+                        .toList())
                 .addText("name", Table::name)
                 .addText("kind", table -> table instanceof StreamTable ? "stream" : "reference")
                 .addText("topic", table -> table instanceof StreamTable stream ? stream.topic() : null)
@@ -151,6 +147,12 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         problems.addAll(problemsByCause.values());
         for (QueryProgress query : listQueryProgress()) {
             String subject = "query " + query.entry().query().name();
+            if (!canSeeCauses(query)) {
+                if (!query.formatState().equals("running")) {
+                    problems.add(new Problem("%s is %s; %s".formatted(subject, query.formatState(), HIDDEN_CAUSE)));
+                }
+                continue;
+            }
             query.findSuspension("%s is %s: ".formatted(subject, query.formatState()))
                     .ifPresent(problems::add);
             query.describeMissingResults().forEach(phrase -> problems.add(new Problem(subject + " " + phrase)));
@@ -160,16 +162,28 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
 
     private Stream<Problem> streamDataflowProblems() {
         return catalog.dataflows().values().stream()
-                .filter(dataflow -> !dataflow.isSideOutputPass())
+                .filter(dataflow -> !dataflow.isSideOutputPass() && access.canReadStreams(dataflow))
                 .map(dataflow -> DataflowProgress.of(dataflow, status))
                 .flatMap(progress -> Stream.concat(
                         progress.findProblem().stream(),
                         progress.describeExcludedRecords().stream().map(Problem::new)));
     }
 
+    /** A cause can quote the source rows. */
+    private boolean canSeeCauses(QueryProgress query) {
+        return access.canReadTables(query.entry().query().plan())
+                && access.canReadStreams(query.progress().dataflow());
+    }
+
+    private @Nullable String explainState(QueryProgress query) {
+        String detail = query.explainState();
+        return detail == null || canSeeCauses(query) ? detail : HIDDEN_CAUSE;
+    }
+
     private List<QueryProgress> listQueryProgress() {
         Map<Integer, DataflowProgress> progressByDataflow = new HashMap<>();
         return CatalogLookup.listCurrentQueries(catalog).stream()
+                .filter(entry -> access.canDescribe(entry.query().name()))
                 .sorted(Comparator.comparing(entry -> entry.query().name()))
                 .map(entry -> new QueryProgress(
                         catalog,
@@ -178,6 +192,10 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                                 entry.dataflowId(),
                                 _ -> DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status))))
                 .toList();
+    }
+
+    public int countQueries() {
+        return listQueryProgress().size();
     }
 
     public ResultTable listQueries() {
@@ -192,7 +210,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                 .addInteger(
                         "rows",
                         row -> row.progress().countRows(row.entry().query().id()))
-                .addText("detail", QueryProgress::explainState)
+                .addText("detail", this::explainState)
                 .addInteger(
                         "error_rows",
                         row -> row.progress().countErrors(row.entry().query().id()))
@@ -236,7 +254,8 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             DataflowProgress progress = DataflowProgress.of(dataflow, status);
             Set<PartitionStatus> blocking = Set.copyOf(progress.listBlockingPartitions());
-            progress.listPartitions()
+            progress.listPartitions().stream()
+                    .filter(partition -> access.canRead(partition.table()))
                     .forEach(partition -> rows.add(new Row(dataflow, partition, blocking.contains(partition))));
         }
         return new ResultTableBuilder<>(rows)
@@ -256,6 +275,7 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
         record Row(String worker, TaskStatus task, Optional<CheckpointStatus> checkpoint) {}
         List<Row> rows = status.workers().stream()
                 .flatMap(worker -> worker.listActiveTasks().stream()
+                        .filter(this::isVisible)
                         .map(task -> new Row(worker.id(), task, Optional.ofNullable(task.lastCheckpoint()))))
                 .toList();
         ResultTableBuilder<Row> builder = new ResultTableBuilder<>(rows)
@@ -285,6 +305,11 @@ public record StatusViews(Catalog catalog, ClusterStatus status) {
                         "checkpoint_bytes",
                         row -> row.checkpoint().map(CheckpointStatus::byteCount).orElse(null))
                 .build();
+    }
+
+    private boolean isVisible(TaskStatus task) {
+        DataflowEntry dataflow = catalog.dataflows().get(task.dataflowId());
+        return dataflow == null ? access.canReadAll() : access.canReadStreams(dataflow);
     }
 
     public static String formatConstant(Enum<?> constant) {

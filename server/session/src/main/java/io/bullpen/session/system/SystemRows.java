@@ -2,6 +2,7 @@ package io.bullpen.session.system;
 
 import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.RoleEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -64,6 +65,8 @@ final class SystemRows {
         Collection<Definition> definitions =
                 CatalogLookup.collectDefinitions(context.catalog()).values();
         Set<String> roles = new TreeSet<>(context.catalog().users().keySet());
+        roles.addAll(context.catalog().roles().keySet());
+        roles.remove(RoleEntry.PUBLIC);
         roles.add(context.user());
         context.catalog().indexes().values().forEach(index -> roles.add(index.owner()));
         definitions.forEach(definition -> roles.add(definition.owner()));
@@ -90,6 +93,8 @@ final class SystemRows {
                 views.add(view);
             }
         }
+        relations.keySet().removeIf(context.isReadable().negate());
+        views.removeIf(view -> !relations.containsKey(view.name()));
         objectOids = assignOids(names);
     }
 
@@ -221,7 +226,7 @@ final class SystemRows {
     private Stream<ReferenceTable> listKeyedTables() {
         return context.catalog().references().values().stream()
                 .map(ReferenceEntry::table)
-                .filter(table -> !table.wasDropped());
+                .filter(table -> !table.wasDropped() && relations.containsKey(table.name()));
     }
 
     private static Object[] listKeyNumbers(ReferenceTable table) {

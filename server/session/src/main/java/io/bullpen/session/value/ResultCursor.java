@@ -54,6 +54,11 @@ public interface ResultCursor<T> extends AutoCloseable {
             }
 
             @Override
+            public void checkPermitted() {
+                source.checkPermitted();
+            }
+
+            @Override
             public void discardRemaining() {
                 source.discardRemaining();
             }
@@ -64,6 +69,9 @@ public interface ResultCursor<T> extends AutoCloseable {
             }
         };
     }
+
+    /** Throws if the user may no longer read this cursor. A caller that has buffered its elements calls it before it uses them. */
+    default void checkPermitted() {}
 
     /** Precedes {@link #close} if the client has stopped reading by choice, and not after a failure. */
     default void discardRemaining() {}

@@ -1,21 +1,28 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
+import io.bullpen.catalog.Rights;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryLifecycleTest extends ClusterFixture {
@@ -210,6 +217,31 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getProgress("limited").formatState()).isEqualTo("running");
         assertOutputEqualsReference();
         assertThat(countRecords("bullpen.results.limited")).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"max-state, 1", "max-output-rate, 2"})
+    void suspendsAQueryAtTheLoweredCeilingOfItsOwner(String option, long ceiling) {
+        startCluster("off");
+        execute("CREATE QUERY limited WITH ('%s' = 'unlimited') AS %s".formatted(option, TOTALS));
+        UserEntry owner = new UserEntry(SimulatedCluster.USER.name(), "", false, Rights.NONE);
+        Ceilings ceilings = new Ceilings(new TreeMap<>(Map.of(option, ceiling)));
+        simulator.awaitResult(cluster.findLeader()
+                .orElseThrow()
+                .recordChanges(_ -> List.of(owner.withRights(Rights.NONE.withCeilings(ceilings)))));
+        runFeed(10_000);
+
+        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
+        assertThat(getProgress("limited").explainState()).contains(option, "ceiling");
+        assertThatThrownBy(() -> execute("ALTER QUERY limited RESUME WITH ('%s' = 'unlimited')".formatted(option)))
+                .hasMessageContaining("above the ceiling");
+
+        simulator.awaitResult(cluster.findLeader().orElseThrow().recordChanges(_ -> List.of(owner)));
+        execute("ALTER QUERY limited RESUME");
+        runFeed(8000);
+
+        assertThat(getProgress("limited").formatState()).isEqualTo("running");
+        assertOutputEqualsReference();
     }
 
     @Test

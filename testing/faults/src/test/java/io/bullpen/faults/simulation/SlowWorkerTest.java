@@ -137,7 +137,7 @@ class SlowWorkerTest extends ClusterFixture {
         runFeed(10_000);
         var workers = simulator.awaitResult(cluster.findLeader().orElseThrow().readActivity(/* includesSteps= */ true));
 
-        ResultTable steps = new ActivityViews(getCatalog(), workers).listSteps();
+        ResultTable steps = new ActivityViews(getCatalog(), workers).listSteps(_ -> true);
         List<String> names = steps.columns().stream().map(Column::name).toList();
         assertThat(steps.rows())
                 .filteredOn(row -> "commit".equals(row.get(names.indexOf("phase"))))

@@ -10,6 +10,7 @@ import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.session.status.Problem;
 import io.bullpen.session.status.QueryProgress;
@@ -266,7 +267,9 @@ class StatusTest extends ClusterFixture {
     }
 
     private StatusViews getViews() {
-        return new StatusViews(getCatalog(), cluster.findLeader().orElseThrow().getStatus());
+        return new StatusViews(
+                ReadAccess.ofAdministrator(getCatalog()),
+                cluster.findLeader().orElseThrow().getStatus());
     }
 
     private List<String> listProblems() {

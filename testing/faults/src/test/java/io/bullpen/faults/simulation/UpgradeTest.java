@@ -18,6 +18,8 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.lifecycle.access.ReadAccess;
+import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ColumnSource;
@@ -164,6 +166,17 @@ class UpgradeTest extends ClusterFixture {
                         .values())
                 .isNotEmpty()
                 .noneMatch(dataflow -> dataflow.generation().active());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"8f81eaf/plan-changes", "9980c942/plan-changes", "2c594c4d/plan-changes"})
+    void letsTheUsersOfAReleaseReadEverything(String name) throws IOException {
+        restoreFixture(name);
+        Catalog catalog = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT));
+
+        assertThat(catalog.findUser("analyst").orElseThrow().administrator()).isFalse();
+        assertThat(new ReadAccess(catalog, SessionUser.ofAuthenticated("analyst", catalog)).canReadAll())
+                .isTrue();
     }
 
     @Test

@@ -1,15 +1,17 @@
-package io.bullpen.lifecycle.schema;
+package io.bullpen.lifecycle.access;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.IndexEntry;
+import io.bullpen.catalog.Rights;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.security.Credentials;
 import io.bullpen.security.ScramVerifier;
@@ -24,13 +26,13 @@ import java.util.concurrent.CompletableFuture;
 public record UserChanges(ChangeContext context, SessionUser actor) {
     public CompletableFuture<Catalog> createUser(Statement.CreateUser statement) {
         actor.checkAdministrator(context.catalog(), "create users");
-        if (findUser(statement.name()).isPresent()) {
-            throw new QueryException(
-                    SqlState.DUPLICATE_OBJECT,
-                    "user \"%s\" already exists; use ALTER USER, or choose another name".formatted(statement.name()));
-        }
-        return recordUser(
-                new UserEntry(statement.name(), createVerifier(statement.password()), statement.administrator()));
+
+        RoleChanges.checkNameIsFree(context.catalog(), statement.name());
+        return recordUser(new UserEntry(
+                statement.name(),
+                createVerifier(statement.password()),
+                statement.administrator(),
+                Rights.NONE.withCeilings(statement.ceilings().applyTo(Ceilings.NONE))));
     }
 
     public CompletableFuture<Catalog> alterUser(Statement.AlterUser statement) {
@@ -38,12 +40,17 @@ public record UserChanges(ChangeContext context, SessionUser actor) {
         if (!statement.name().equals(actor.name()) || statement.administrator() != null) {
             actor.checkAdministrator(context.catalog(), "change a role, or the password of another user");
         }
+        if (!statement.ceilings().isEmpty()) {
+            actor.checkAdministrator(context.catalog(), "change ceilings");
+        }
         UserEntry user = requireUser(statement.name());
         String password = statement.password();
         return recordUser(new UserEntry(
                 user.name(),
                 password == null ? user.verifier() : createVerifier(password),
-                Objects.requireNonNullElse(statement.administrator(), user.administrator())));
+                Objects.requireNonNullElse(statement.administrator(), user.administrator()),
+                user.rights()
+                        .withCeilings(statement.ceilings().applyTo(user.rights().ceilings()))));
     }
 
     public CompletableFuture<Catalog> dropUser(Statement.Drop statement) {
@@ -79,13 +86,16 @@ public record UserChanges(ChangeContext context, SessionUser actor) {
     }
 
     private CompletableFuture<Catalog> recordUser(UserEntry user) {
-        if (!actor.authenticated()) {
-            context.notices().accept("passwords and roles apply only once the nodes run with --credentials");
-        }
+        RoleChanges.reportMissingCredentials(context, actor);
         actor.acceptVerifier(user);
         Action action = findUser(user.name()).isPresent() ? Action.ALTER : Action.CREATE;
+        String ceilings = RoleChanges.formatCeilings(user.rights().ceilings());
         return context.withHistory(
-                        action, ObjectKind.USER, user.name(), user.administrator() ? "administrator" : "analyst")
+                        action,
+                        ObjectKind.USER,
+                        user.name(),
+                        (user.administrator() ? "administrator" : "analyst")
+                                + (ceilings.isEmpty() ? "" : ", " + ceilings))
                 .recordChanges(List.of(user));
     }
 
