@@ -169,7 +169,7 @@ class UpgradeTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8f81eaf/plan-changes", "9980c942/plan-changes", "2c594c4d/plan-changes"})
+    @ValueSource(strings = {"8f81eaf/complete-merge", "9980c942/complete-merge", "2c594c4d/complete-merge"})
     void letsTheUsersOfAReleaseReadEverything(String name) throws IOException {
         restoreFixture(name);
         Catalog catalog = simulator.awaitResult(CatalogLog.readCatalog(client, Namespace.DEFAULT));
