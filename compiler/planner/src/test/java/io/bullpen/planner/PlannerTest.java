@@ -32,7 +32,7 @@ class PlannerTest {
 
         assertThat(queries)
                 .filteredOn(query -> query.partitionCount() >= 4)
-                .extracting(query -> query.getWriterTask(0, 4))
+                .extracting(query -> query.getWriterShard(0, 4))
                 .containsOnly(0, 1, 2, 3);
     }
 

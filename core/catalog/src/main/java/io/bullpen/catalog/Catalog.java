@@ -197,7 +197,7 @@ public record Catalog(
                 ? demand.taskCount()
                 : Math.max(
                         TaskDemand.INITIAL_TASK_COUNT,
-                        dataflow.proposeGeneration().tasks().size());
+                        dataflow.proposeGeneration().countShards());
     }
 
     /** Returns the stream called {@code name}, which must exist. */

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.bullpen.data.Position;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.ReadPosition;
@@ -38,15 +39,21 @@ public record Generation(
     }
 
     /**
-     * The thread that runs a task.
+     * The worker that runs a task. In formats 1 to 3, a worker had a task with one shard for each thread.
      *
      * @param incarnation distinguishes the processes that have had {@code workerId}
+     * @param shardCount the shards that the task computes, which follow those of the preceding task
      */
+    @JsonIgnoreProperties("threadIndex")
     public record TaskSlot(
             @Stored("workerId") String workerId,
             @Stored("incarnation") long incarnation,
             @Stored("address") String address,
-            @Stored("threadIndex") int threadIndex) {}
+            @Stored(value = "shardCount", defaultJson = "1") int shardCount) {
+        public TaskSlot withShardCount(int newShardCount) {
+            return new TaskSlot(workerId, incarnation, address, newShardCount);
+        }
+    }
 
     /**
      * What the predecessors of a generation left.
@@ -108,6 +115,14 @@ public record Generation(
     /** Returns the generations whose tasks should run: this one if it is active, and the standbys. */
     public List<Generation> listCopies() {
         return active ? Stream.concat(Stream.of(this), standbys.stream()).toList() : standbys;
+    }
+
+    public int countShards() {
+        return tasks.stream().mapToInt(TaskSlot::shardCount).sum();
+    }
+
+    public ShardMap createShardMap() {
+        return new ShardMap(tasks);
     }
 
     public Set<String> listWorkerIds() {

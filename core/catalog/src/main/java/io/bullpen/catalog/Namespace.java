@@ -111,7 +111,7 @@ public record Namespace(String prefix) {
         return prefix + ".output." + dataflowId + ".";
     }
 
-    public String getStateWriterId(int dataflowId, int generation, int task) {
-        return prefix + ".state." + dataflowId + "." + generation + "." + task;
+    public String getStateWriterId(int dataflowId, int generation, int shard) {
+        return prefix + ".state." + dataflowId + "." + generation + "." + shard;
     }
 }

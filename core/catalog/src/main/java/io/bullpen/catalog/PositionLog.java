@@ -239,9 +239,12 @@ public final class PositionLog {
         }
         OutputPositions inheritedPositions = inherited.outputs();
         Position start = checkpoint.position();
+        ShardMap shards = generation.createShardMap();
         OutputPositions outputs = OutputPositions.collectPositions(
                 queries.stream().map(QueryEntry::query).toList(), (query, output) -> {
-                    int task = query.getWriterTask(output, generation.tasks().size());
+                    int task = shards.getShardCount() == 0
+                            ? 0
+                            : shards.getTask(query.getWriterShard(output, shards.getShardCount()));
                     // A writer that failed during its replay is behind the position that it inherited.
                     Position position = Position.max(
                             inheritedPositions.getPosition(query.id(), output),

@@ -99,11 +99,11 @@ public record StreamEntry(
                 null);
     }
 
-    /** Returns the task that reads {@code partition}: the owner of the partition's key group. */
-    public int getReaderTask(int partition, int taskCount) {
+    /** Returns the shard that reads {@code partition}: the owner of the partition's key group. */
+    public int getReaderShard(int partition, int shardCount) {
         SourcePartitioning partitioning = table.partitioning();
         int count = partitioning == null ? partitionCount : partitioning.partitionCount();
-        return KeyGroups.getOwner(KeyGroups.getFirst(partition % count, count), taskCount);
+        return KeyGroups.getOwner(KeyGroups.getFirst(partition % count, count), shardCount);
     }
 
     /** Returns the watermark before the offset of {@code point}, including the advances recorded up to there. */

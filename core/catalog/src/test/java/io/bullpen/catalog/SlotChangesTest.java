@@ -45,7 +45,7 @@ class SlotChangesTest {
 
     private static List<Generation.TaskSlot> createSlots(String... workerIds) {
         return Stream.of(workerIds)
-                .map(id -> new Generation.TaskSlot(id, 1, id + ":1", 0))
+                .map(id -> new Generation.TaskSlot(id, 1, id + ":1", 1))
                 .toList();
     }
 }

@@ -61,12 +61,13 @@ public final class MemoryAccount {
         return new Reservation();
     }
 
-    /** What one task has reserved. Only that task's thread calls it. */
+    /** What one shard has reserved. Any thread may call it. */
     public final class Reservation implements AutoCloseable {
         private long reservedBytes;
         private long publishedBytes;
         private long peakBytes;
         private long maxBytes = Long.MAX_VALUE;
+        private boolean closed;
 
         private Reservation() {}
 
@@ -93,22 +94,22 @@ public final class MemoryAccount {
             return Math.max(0.25, 1 - (double) withheldBytes / limitBytes);
         }
 
-        public long getReservedBytes() {
+        public synchronized long getReservedBytes() {
             return reservedBytes;
         }
 
         /** Returns what no task has reserved, which is negative while the account is overdrawn. */
-        public long getFreeBytes() {
+        public synchronized long getFreeBytes() {
             return limitBytes - withheldBytes - (publishedTotalBytes.get() - publishedBytes + reservedBytes);
         }
 
         /** Returns true if the account is over its limit and this task, which has more than an equal share, must free memory. */
-        public boolean isOverdrawn() {
+        public synchronized boolean isOverdrawn() {
             return getFreeBytes() < 0 && reservedBytes > (limitBytes - withheldBytes) / reservationCount.get();
         }
 
         /** Throws a {@link MemoryExhaustedException} if the heap has run out, and this task has at least the mean reservation. */
-        public void checkHeap() {
+        public synchronized void checkHeap() {
             if (reservedBytes - peakBytes > maxBytes) {
                 throw new MemoryExhaustedException("state and output exceed %d bytes".formatted(maxBytes), List.of());
             }
@@ -118,16 +119,16 @@ public final class MemoryAccount {
         }
 
         /** Reserves {@code byteCount} more bytes, or releases some if it is negative. */
-        public void addBytes(long byteCount) {
+        public synchronized void addBytes(long byteCount) {
             reservedBytes += byteCount;
-            if (Math.abs(reservedBytes - publishedBytes) > threadShareBytes / PUBLICATION_DIVISOR) {
+            if (!closed && Math.abs(reservedBytes - publishedBytes) > threadShareBytes / PUBLICATION_DIVISOR) {
                 publishedTotalBytes.addAndGet(reservedBytes - publishedBytes);
                 publishedBytes = reservedBytes;
             }
         }
 
         /** Sets the part of the reservation that is used only briefly, when an array grows or state is written. */
-        public void setPeakBytes(long byteCount) {
+        public synchronized void setPeakBytes(long byteCount) {
             if (byteCount != peakBytes) {
                 totalPeakBytes.addAndGet(byteCount - peakBytes);
                 addBytes(byteCount - peakBytes);
@@ -136,7 +137,8 @@ public final class MemoryAccount {
         }
 
         @Override
-        public void close() {
+        public synchronized void close() {
+            closed = true;
             totalPeakBytes.addAndGet(-peakBytes);
             publishedTotalBytes.addAndGet(-publishedBytes);
             reservationCount.decrementAndGet();

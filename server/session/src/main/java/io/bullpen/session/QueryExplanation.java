@@ -59,7 +59,7 @@ final class QueryExplanation {
     static ResultTable analyzeQuery(
             ClusterControl control, Catalog catalog, QueryEntry entry, List<Map<String, OperatorProfile>> profiles) {
         List<String> lines = new ArrayList<>(explainPlan(control, catalog, entry, profiles));
-        lines.add("Profiled tasks: " + profiles.size());
+        lines.add("Profiled shards: " + profiles.size());
         lines.addAll(describeProgress(
                 catalog, entry, DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), control.getStatus())));
         return ResultTable.ofLines(COLUMN_NAME, lines);

@@ -117,7 +117,7 @@ class StatusStatementsTest extends SessionFixture {
                 Map.of(),
                 RowCounts.ZERO);
         Generation generation =
-                new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 0)), recovery);
+                new Generation(1, true, List.of(new Generation.TaskSlot("w1", 1, "host:1", 1)), recovery);
         control.applyChanges(List.of(dataflow.withGeneration(generation)));
         List<TaskStatus.PartitionStatus> partitions = List.of(
                 new TaskStatus.PartitionStatus(

@@ -120,21 +120,21 @@ public record StandingQuery(
     }
 
     /**
-     * Returns the task that writes {@code output}. All versions of a query have the same writer, because two writers
+     * Returns the shard whose task writes {@code output}. All versions of a query have the same writer, because two writers
      * could commit consecutive steps out of order.
      *
      * <p>The name rotates the writers, so that the results of different queries for one hot key have different ones.
-     * A partitioned source keeps a writer among the owners of the output's key groups, so that no row changes task.
+     * A partitioned source keeps a writer among the owners of the output's key groups, so that no row changes shard.
      */
-    public int getWriterTask(int output, int taskCount) {
-        if (taskCount <= 1) {
+    public int getWriterShard(int output, int shardCount) {
+        if (shardCount <= 1) {
             return 0;
         }
-        int firstTask = KeyGroups.getOwner(KeyGroups.getFirst(Math.max(output, 0), partitionCount), taskCount);
+        int firstShard = KeyGroups.getOwner(KeyGroups.getFirst(Math.max(output, 0), partitionCount), shardCount);
         SourcePartitioning partitioning =
                 inheritedRouting == null ? plan.findStream().partitioning() : inheritedRouting.partitioning();
-        int rotationLimit = partitioning == null ? taskCount : Math.max(1, taskCount / partitionCount);
-        return (firstTask + Math.floorMod(name.hashCode(), rotationLimit)) % taskCount;
+        int rotationLimit = partitioning == null ? shardCount : Math.max(1, shardCount / partitionCount);
+        return (firstShard + Math.floorMod(name.hashCode(), rotationLimit)) % shardCount;
     }
 
     private StandingQuery copyWith(Consumer<Copy> change) {

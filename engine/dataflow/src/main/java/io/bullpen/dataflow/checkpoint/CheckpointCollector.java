@@ -2,9 +2,9 @@ package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.host.ShardLinks;
 import io.bullpen.dataflow.protocol.CheckpointPart;
-import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.dataflow.protocol.ShardMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.HashSet;
@@ -17,49 +17,55 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes checkpoints, one at a time, along the tree of the {@link TaskGrid}. The first task of each row stores that
- * row's list of state files, and task 0 commits the checkpoint. Recovery produces no row below a checkpoint again, so
+ * Completes checkpoints, one at a time, along the tree of the {@link ShardLinks}. The first shard of each row stores that
+ * row's list of state files, and shard 0 commits the checkpoint. Recovery produces no row below a checkpoint again, so
  * that commit also waits for the output of every task.
  */
 public final class CheckpointCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointCollector.class);
 
-    private final TaskLinks links;
+    private final ShardLinks links;
     private final Scope scope;
     private final CheckpointStore store;
-    private final SortedMap<Integer, CheckpointPart> partsByTask = new TreeMap<>();
-    private final Set<Integer> tasksWithCommittedOutput = new HashSet<>();
+    private final SortedMap<Integer, CheckpointPart> partsByShard = new TreeMap<>();
+    private final Set<Integer> shardsWithCommittedOutput = new HashSet<>();
     private final CheckpointTimer timer;
     private TaskStatus.@Nullable CheckpointStatus lastComplete;
 
-    public CheckpointCollector(TaskLinks links, Scope scope, CheckpointStore store, CheckpointTimer timer) {
+    public CheckpointCollector(ShardLinks links, Scope scope, CheckpointStore store, CheckpointTimer timer) {
         this.links = links;
         this.scope = scope;
         this.store = store;
         this.timer = timer;
     }
 
-    /** Takes the part of this task, or of the subtree of one of its children. */
-    public void onPart(int task, CheckpointPart part) {
-        partsByTask.put(task, part);
-        if (links.isSequencerTask()) {
-            tryCompleteCheckpoint();
-        } else if (coversSubtree(partsByTask.keySet())) {
-            CheckpointPart subtree = takeCombinedPart();
-            scope.whenDone(
-                    store.writeIndexFile(subtree.taskStates()),
-                    file -> links.sendMessage(TaskLinks.SEQUENCER_TASK, subtree.withIndexFile(file)));
+    public void onMessage(int sender, ShardMessage message) {
+        switch (message) {
+            case CheckpointPart part -> onPart(sender, part);
+            case ShardMessage.OutputCommitted _ -> onOutputCommitted(sender);
         }
     }
 
-    /** Takes the report of this task, or of the subtree of one of its children. */
-    public void onOutputCommitted(int task) {
-        tasksWithCommittedOutput.add(task);
-        if (links.isSequencerTask()) {
+    /** Takes the part of this shard, or of the subtree of one of its children. */
+    private void onPart(int shard, CheckpointPart part) {
+        partsByShard.put(shard, part);
+        if (links.isRoot()) {
             tryCompleteCheckpoint();
-        } else if (coversSubtree(tasksWithCommittedOutput)) {
-            tasksWithCommittedOutput.clear();
-            links.sendMessage(TaskLinks.SEQUENCER_TASK, new TaskMessage.OutputCommitted());
+        } else if (coversSubtree(partsByShard.keySet())) {
+            CheckpointPart subtree = takeCombinedPart();
+            scope.whenDone(
+                    store.writeIndexFile(subtree.taskStates()), file -> links.sendToRoot(subtree.withIndexFile(file)));
+        }
+    }
+
+    /** Takes the report of this shard, or of the subtree of one of its children. */
+    private void onOutputCommitted(int shard) {
+        shardsWithCommittedOutput.add(shard);
+        if (links.isRoot()) {
+            tryCompleteCheckpoint();
+        } else if (coversSubtree(shardsWithCommittedOutput)) {
+            shardsWithCommittedOutput.clear();
+            links.sendToRoot(new ShardMessage.OutputCommitted());
         }
     }
 
@@ -73,16 +79,16 @@ public final class CheckpointCollector {
 
     private CheckpointPart takeCombinedPart() {
         CheckpointPart combined =
-                partsByTask.values().stream().reduce(CheckpointPart::combine).orElseThrow();
-        partsByTask.clear();
+                partsByShard.values().stream().reduce(CheckpointPart::combine).orElseThrow();
+        partsByShard.clear();
         return combined;
     }
 
     private void tryCompleteCheckpoint() {
-        if (!coversSubtree(partsByTask.keySet()) || !coversSubtree(tasksWithCommittedOutput)) {
+        if (!coversSubtree(partsByShard.keySet()) || !coversSubtree(shardsWithCommittedOutput)) {
             return;
         }
-        tasksWithCommittedOutput.clear();
+        shardsWithCommittedOutput.clear();
         CheckpointPart whole = takeCombinedPart();
         Position position = timer.getPosition();
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());

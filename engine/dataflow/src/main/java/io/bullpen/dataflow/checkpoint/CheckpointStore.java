@@ -11,7 +11,7 @@ import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
-import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes and reads the checkpoints and saved queries of one task. */
+/** Writes and reads the checkpoints and saved queries of one shard. */
 public final class CheckpointStore {
     /** The partitions of a checkpoint topic. Tasks beyond this number share partitions. */
     public static final int PARTITION_COUNT = 16;
@@ -41,7 +41,7 @@ public final class CheckpointStore {
     /** A restore fetches at most this fraction of a thread's share of the memory at a time. */
     private static final int FETCH_DIVISOR = 32;
 
-    private final TaskAssignment task;
+    private final ShardAssignment task;
     private final TaskSettings settings;
     private final CheckpointStorage storage;
     private final Scope scope;
@@ -65,14 +65,15 @@ public final class CheckpointStore {
             List<SourcePoint> replayPoints,
             Map<Integer, ReadPosition> readPositions) {}
 
-    public CheckpointStore(TaskAssignment task, TaskHost host, Scope scope, PageStore pages, LogWriter writer) {
+    public CheckpointStore(ShardAssignment task, TaskHost host, Scope scope, PageStore pages, LogWriter writer) {
         this.task = task;
         this.scope = scope;
         this.pages = pages;
         this.writer = writer;
         settings = host.getSettings();
         storage = new CheckpointStorage(host.getLog(), host.getNamespace(), host.getBlobStore());
-        files = new CheckpointWriter(storage, scope, writer, host.getUploadThread(task.id()), settings.maxStepBytes());
+        files = new CheckpointWriter(
+                storage, scope, writer, host.getUploadThread(task.shard()), settings.maxStepBytes());
         pageUploader = createPageUploader();
     }
 
@@ -133,8 +134,8 @@ public final class CheckpointStore {
             return CompletableFuture.completedFuture(List.of());
         }
 
-        int firstKeyGroup = KeyGroups.getFirst(task.id().index(), task.getTaskCount());
-        int lastKeyGroup = KeyGroups.getFirst(task.id().index() + 1, task.getTaskCount()) - 1;
+        int firstKeyGroup = KeyGroups.getFirst(task.shard(), task.getShardCount());
+        int lastKeyGroup = KeyGroups.getFirst(task.shard() + 1, task.getShardCount()) - 1;
         List<StoredState> taskStates = new CopyOnWriteArrayList<>();
         return Futures.collectAll(IntStream.rangeClosed(
                         KeyGroups.getOwner(firstKeyGroup, writerCount), KeyGroups.getOwner(lastKeyGroup, writerCount))
@@ -189,7 +190,7 @@ public final class CheckpointStore {
             int ownerId, Checkpoint checkpoint, Collection<Checkpoint.StateFile> pageFiles) {
         boolean continued = ownerId == task.id().dataflowId()
                 && task.getGeneration().active()
-                && checkpoint.countTasks() == task.getTaskCount();
+                && checkpoint.countTasks() == task.getShardCount();
         return continued && !pageFiles.isEmpty()
                 ? files.isAtTarget(pageFiles.iterator().next(), createPageTarget(ownerId, ""))
                 : CompletableFuture.completedFuture(false);
@@ -212,8 +213,7 @@ public final class CheckpointStore {
     private CompletableFuture<List<List<Checkpoint.StateFile>>> copyFiles(StateSource source, Target target) {
         int writerCount = source.checkpoint().countTasks();
         List<Integer> writers = IntStream.range(0, writerCount)
-                .filter(index -> (long) index * task.getTaskCount() / writerCount
-                        == task.id().index())
+                .filter(index -> (long) index * task.getShardCount() / writerCount == task.shard())
                 .boxed()
                 .toList();
         return runWithReader(
@@ -226,8 +226,8 @@ public final class CheckpointStore {
             QueryState state, Checkpoint.@Nullable StateFile file, List<List<Checkpoint.StateFile>> copiedStates) {
         var part = new PositionLog.SavedPart(
                 task.id().generation(),
-                task.id().index(),
-                task.getTaskCount(),
+                task.shard(),
+                task.getShardCount(),
                 file,
                 state.replayPoints(),
                 state.readPositions(),
@@ -242,20 +242,18 @@ public final class CheckpointStore {
     }
 
     private PageUploader createPageUploader() {
-        int stateWriterCount = Math.ceilDiv(task.getTaskCount() - PAGE_PARTITION_COUNT, PARTITION_COUNT);
+        int stateWriterCount = Math.ceilDiv(task.getShardCount() - PAGE_PARTITION_COUNT, PARTITION_COUNT);
         return new PageUploader(
-                scope, files, Math.ceilDiv(task.getTaskCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
+                scope, files, Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
     }
 
     private Target createTarget(int ownerId, String suffix) {
         return new Target(
-                ownerId,
-                task.id().index() % PARTITION_COUNT,
-                task.id().generation() + "." + task.id().index() + "." + suffix);
+                ownerId, task.shard() % PARTITION_COUNT, task.id().generation() + "." + task.shard() + "." + suffix);
     }
 
     private Target createPageTarget(int ownerId, String suffix) {
-        int partition = PARTITION_COUNT - PAGE_PARTITION_COUNT + task.id().index() % PAGE_PARTITION_COUNT;
+        int partition = PARTITION_COUNT - PAGE_PARTITION_COUNT + task.shard() % PAGE_PARTITION_COUNT;
         return new Target(ownerId, partition, createTarget(ownerId, suffix).name());
     }
 }

@@ -4,7 +4,7 @@ import io.bullpen.data.Position;
 import io.bullpen.environment.Scheduler;
 import java.util.concurrent.TimeUnit;
 
-/** When and where the last checkpoint began. One checkpoint is open at a time. */
+/** When and where the last checkpoint began. One checkpoint is open at a time. The sequencer and shard 0 call it from their threads. */
 public final class CheckpointTimer {
     /** Writing a byte of state takes a task about 10 ns, so this rate takes 4% of its time. */
     private static final long TASK_BYTES_PER_MILLI = 4000;
@@ -28,14 +28,14 @@ public final class CheckpointTimer {
     }
 
     /** Begins an interval now, after the checkpoint of an earlier generation. */
-    public void restartAt(Position inherited) {
+    public synchronized void restartAt(Position inherited) {
         position = inherited;
         completePosition = inherited;
         openedMillis = clock.getElapsedMillis();
     }
 
     /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago, by the clock or by progress. */
-    public boolean isDue(Position end, long intervalMillis) {
+    public synchronized boolean isDue(Position end, long intervalMillis) {
         return !open
                 && end.isAbove(position)
                 && (getAgeMillis() >= intervalMillis || isDueByProgress(end, intervalMillis));
@@ -51,30 +51,30 @@ public final class CheckpointTimer {
     }
 
     /** Returns the position of the open checkpoint, or else of the last complete one. */
-    public Position getPosition() {
+    public synchronized Position getPosition() {
         return position;
     }
 
-    public Position getCompletePosition() {
+    public synchronized Position getCompletePosition() {
         return completePosition;
     }
 
-    long getAgeMillis() {
+    synchronized long getAgeMillis() {
         return clock.getElapsedMillis() - openedMillis;
     }
 
-    public void openCheckpoint(Position end) {
+    public synchronized void openCheckpoint(Position end) {
         open = true;
         position = end;
         openedMillis = clock.getElapsedMillis();
     }
 
     /** Returns the interval at which checkpoints of the last one's size cost little. */
-    public long getAffordableIntervalMillis() {
+    public synchronized long getAffordableIntervalMillis() {
         return Math.min(lastBytesPerTask / TASK_BYTES_PER_MILLI, MAX_AFFORDABLE_INTERVAL_MILLIS);
     }
 
-    public void completeCheckpoint(long bytesPerTask) {
+    public synchronized void completeCheckpoint(long bytesPerTask) {
         lastBytesPerTask = bytesPerTask;
         open = false;
         completePosition = position;

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** What a worker provides to its tasks. Any task's thread may call it. */
+/** What a worker provides to its tasks. Any thread may call it. */
 public interface TaskHost {
     LogService getLog();
 
@@ -25,8 +25,8 @@ public interface TaskHost {
     @Nullable
     BlobStore getBlobStore();
 
-    /** Returns the thread that compresses the checkpoint files of {@code task} for the log. */
-    Executor getUploadThread(TaskId task);
+    /** Returns the thread that compresses the checkpoint files of {@code shard} for the log. */
+    Executor getUploadThread(int shard);
 
     TaskSettings getSettings();
 
@@ -38,7 +38,7 @@ public interface TaskHost {
     /** Returns the queue for all work of {@code task} whose duration grows with rows, state or the number of queries. */
     WorkQueue getWorkQueue(TaskId task);
 
-    /** Returns a store for one task, which draws on the worker's memory and disk. */
+    /** Returns a store for one shard, which draws on the worker's memory and disk. */
     PageStore openPageStore();
 
     /** Returns a catalog with every transaction that was acknowledged before the call. */
@@ -46,9 +46,6 @@ public interface TaskHost {
 
     /** Delivers messages between two tasks in order, unless the link fails. */
     void sendMessage(Generation.TaskSlot slot, TaskId receiver, int senderIndex, TaskMessage message);
-
-    /** Runs {@code action} with low priority on the threads of this worker's other tasks in the generation of {@code task}. Any thread may call it. */
-    void runInOtherTasks(TaskId task, Runnable action);
 
     /** Sends a sample of the task's source rows to the leader. It may be lost. */
     void reportSample(TaskId task, String table, SampleReport report);

@@ -1,7 +1,7 @@
 package io.bullpen.dataflow.host;
 
 import io.bullpen.catalog.Generation;
-import io.bullpen.dataflow.graph.TaskLocation;
+import io.bullpen.catalog.ShardMap;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -18,6 +18,7 @@ public final class TaskLinks {
     private final TaskId id;
     private final Generation generation;
     private final TaskHost host;
+    private final ShardMap shards;
     private final TaskGrid grid;
     private final List<Integer> children;
     private final LongAdder sentMessageCount = new LongAdder();
@@ -27,6 +28,7 @@ public final class TaskLinks {
         this.id = id;
         this.generation = generation;
         this.host = host;
+        shards = generation.createShardMap();
         grid = TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
         children = grid.listChildren(id.index());
     }
@@ -47,12 +49,14 @@ public final class TaskLinks {
         return grid;
     }
 
-    /** A message stays in the process if both its receiver and the task that relays it run on this worker. */
-    public TaskLocation getLocation() {
-        return new TaskLocation(
-                id.index(),
-                getTaskCount(),
-                task -> runsOnThisWorker(task) && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task))));
+    public ShardMap getShardMap() {
+        return shards;
+    }
+
+    /** Returns true if a message to {@code shard} stays in the process: its task, and the one that relays it, run on this worker. */
+    boolean isLocalShard(int shard) {
+        int task = shards.getTask(shard);
+        return runsOnThisWorker(task) && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task)));
     }
 
     public int getChildCount() {

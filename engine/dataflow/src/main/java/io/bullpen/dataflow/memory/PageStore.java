@@ -9,8 +9,9 @@ import io.bullpen.state.SpillFile;
 import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The byte sequences that wait in one task, and its {@link StateStore}. Only that task's thread calls it. */
+/** The byte sequences that wait in one shard, and its {@link StateStore}. Any thread may add and release pages. */
 public final class PageStore implements AutoCloseable {
     /** Pages may use this fraction of a thread's share even if state has to be evicted. */
     private static final int GUARANTEED_DIVISOR = 4;
@@ -19,7 +20,7 @@ public final class PageStore implements AutoCloseable {
     private final ArrayPool arrayPool;
     private final StateStore store;
     private final SpillFile file;
-    private long memoryBytes;
+    private final AtomicLong memoryBytes = new AtomicLong();
 
     public PageStore(MemoryAccount memory, DiskAccount disk) {
         this(new StateStore(memory, disk));
@@ -76,8 +77,8 @@ public final class PageStore implements AutoCloseable {
         reservation.checkHeap();
         long guaranteedBytes =
                 (long) (reservation.getThreadShareBytes() * reservation.getAvailableFraction()) / GUARANTEED_DIVISOR;
-        boolean granted =
-                memoryBytes + capacity <= guaranteedBytes || reservation.getFreeBytes() >= capacity + guaranteedBytes;
+        boolean granted = memoryBytes.get() + capacity <= guaranteedBytes
+                || reservation.getFreeBytes() >= capacity + guaranteedBytes;
         return granted ? createMemoryPage(bytes, capacity, pool) : addColdPage(bytes);
     }
 
@@ -98,7 +99,7 @@ public final class PageStore implements AutoCloseable {
     }
 
     private Page createOverdraftPage(ByteSlice bytes) {
-        store.checkOverdraft(memoryBytes);
+        store.checkOverdraft(memoryBytes.get());
         return createMemoryPage(ByteSlice.of(bytes.copyBytes()), bytes.length(), ArrayPool.NONE);
     }
 
@@ -113,7 +114,7 @@ public final class PageStore implements AutoCloseable {
     }
 
     private void addMemoryBytes(int byteCount) {
-        memoryBytes += byteCount;
+        memoryBytes.addAndGet(byteCount);
         reservation.addBytes(byteCount);
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Reports that the state of consecutive tasks at the open checkpoint is durable.
+ * Reports that the state of consecutive shards at the open checkpoint is durable.
  *
  * @param serializedBytes the size of the state files that they wrote for this checkpoint
  * @param pageBytes the size of the new page files
@@ -17,11 +17,11 @@ public record CheckpointPart(
         List<Checkpoint.IndexFile> indexFiles,
         long serializedBytes,
         long pageBytes)
-        implements TaskMessage {
-    /** The state files from which one task can be restored, oldest first, and the size of its new page files. */
+        implements ShardMessage {
+    /** The state files from which one shard can be restored, oldest first, and the size of its new page files. */
     public record TaskFiles(List<Checkpoint.StateFile> files, long pageBytes) {}
 
-    public static CheckpointPart ofTask(List<SourcePoint> replayPoints, TaskFiles task) {
+    public static CheckpointPart ofShard(List<SourcePoint> replayPoints, TaskFiles task) {
         return new CheckpointPart(
                 replayPoints,
                 List.of(task.files()),
@@ -30,7 +30,7 @@ public record CheckpointPart(
                 task.pageBytes());
     }
 
-    /** Adds the part of the tasks that follow these. */
+    /** Adds the part of the shards that follow these. */
     public CheckpointPart combine(CheckpointPart next) {
 
         return new CheckpointPart(

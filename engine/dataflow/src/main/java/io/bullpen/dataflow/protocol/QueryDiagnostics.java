@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one task has observed about individual queries. The maps are by query ID.
+ * What the shards of one task have observed about individual queries. The maps are by query ID.
  *
  * @param stateViolations for each query whose state exceeds its limit, the reason to suspend it
  * @param largestStateShares the bytes of the queries with the most state, once the task has an eighth of its limit
@@ -30,7 +30,11 @@ public record QueryDiagnostics(
     private static final long MIN_PINNED_LIMIT_BYTES = 4 << 20;
 
     /** A query's part of the task's state, and of {@link TaskGraph#computeOperatorNanos}. */
-    public record Load(long stateBytes, long operatorNanos) {}
+    public record Load(long stateBytes, long operatorNanos) {
+        Load add(Load other) {
+            return new Load(stateBytes + other.stateBytes, operatorNanos + other.operatorNanos);
+        }
+    }
 
     /** {@code maxStateBytes} is the query's own limit at the measurement, which a statement may have changed since. */
     public record StateViolation(String reason, @Nullable Long maxStateBytes) {}
@@ -67,6 +71,20 @@ public record QueryDiagnostics(
     private static Optional<Long> findMaxStateBytes(Catalog catalog, int queryId) {
         return Optional.ofNullable(catalog.queries().get(queryId))
                 .map(entry -> catalog.getLimits(entry).maxStateBytes());
+    }
+
+    /** Returns what {@code shards} have observed together. */
+    public static QueryDiagnostics combineShards(List<QueryDiagnostics> shards) {
+        var combined = new QueryDiagnostics(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        for (QueryDiagnostics shard : shards) {
+            shard.stateViolations.forEach(combined.stateViolations::putIfAbsent);
+            shard.largestStateShares.forEach((id, bytes) -> combined.largestStateShares.merge(id, bytes, Long::sum));
+            shard.droppedRows.forEach((id, rows) -> combined.droppedRows
+                    .computeIfAbsent(id, _ -> new ArrayList<>())
+                    .addAll(rows));
+            shard.loads.forEach((id, load) -> combined.loads.merge(id, load, Load::add));
+        }
+        return combined;
     }
 
     QueryDiagnostics withoutLoads() {

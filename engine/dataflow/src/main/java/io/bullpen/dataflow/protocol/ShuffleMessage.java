@@ -5,10 +5,10 @@ import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.util.List;
 
 /**
- * What one stage of one task has produced for another task in a step.
+ * What one stage of shard {@code sender} has produced for shard {@code receiver} in a step.
  *
  * @param rows the input of the receiver's next stage
- * @param chunks the encoded rows of the outputs that the receiver writes
+ * @param chunks the encoded rows of the outputs whose writer shard is the receiver
  */
 public record ShuffleMessage(int sender, int receiver, StageMessage rows, List<OutputChunk> chunks) {
     public static long countBytes(List<ShuffleMessage> shuffleMessages) {

@@ -15,12 +15,15 @@ public final class StepHistory {
     private static final int MAX_STEP_COUNT = 32;
 
     private final Scheduler clock;
+    private final int shardCount;
     private final Map<Long, OpenStep> openSteps = new HashMap<>();
     private final Deque<StepTiming> committedSteps = new ArrayDeque<>();
 
     private record OpenStep(long endNanos, long announcedMillis, List<StepTiming.StageTiming> stages) {}
 
-    public StepHistory(Scheduler clock) {
+    /** The busy time and the rows of a stage are means over the {@code shardCount} shards of the task. */
+    public StepHistory(Scheduler clock, int shardCount) {
+        this.shardCount = shardCount;
         this.clock = clock;
     }
 
@@ -40,10 +43,10 @@ public final class StepHistory {
         stages.set(
                 stage,
                 new StepTiming.StageTiming(
-                        earlier.startMillis(),
+                        Math.min(earlier.startMillis(), nowMillis - busyNanos / 1_000_000),
                         nowMillis,
-                        earlier.busyMicros() + busyNanos / 1000,
-                        earlier.rowCount() + rowCount));
+                        earlier.busyMicros() + busyNanos / 1000 / shardCount,
+                        earlier.rowCount() + Math.ceilDiv(rowCount, shardCount)));
     }
 
     /** Records that the sink has the output of {@code step}. The step is forgotten if {@code committed} never completes. */

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.protocol;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import java.util.List;
 import java.util.Objects;
 
 /** What the catalog assigns to one task. The generation of {@code dataflow} is the task's own, also for a standby. */
@@ -13,6 +14,12 @@ public record TaskAssignment(TaskId id, DataflowEntry dataflow) {
 
     public int getTaskCount() {
         return getGeneration().tasks().size();
+    }
+
+    public List<ShardAssignment> listShards() {
+        return getGeneration().createShardMap().listShards(id.index()).stream()
+                .map(shard -> new ShardAssignment(id, dataflow, shard))
+                .toList();
     }
 
     /** Returns the checkpoint from which the generation starts. */

@@ -2,24 +2,31 @@ package io.bullpen.dataflow.protocol;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The metrics that several parts of a task update, all on its thread. */
+/** The metrics that several parts of a task update. Any thread may call it. */
 public final class TaskCounters {
-    private final Map<TaskMetric, Long> values = new EnumMap<>(TaskMetric.class);
+    private final AtomicLongArray values = new AtomicLongArray(TaskMetric.values().length);
 
     public void addAmount(TaskMetric metric, long amount) {
-        values.merge(metric, amount, Long::sum);
+        if (amount != 0) {
+            values.addAndGet(metric.ordinal(), amount);
+        }
     }
 
     public void recordMaximum(TaskMetric metric, long value) {
-        values.merge(metric, value, Math::max);
+        values.accumulateAndGet(metric.ordinal(), value, Math::max);
     }
 
     public long getValue(TaskMetric metric) {
-        return values.getOrDefault(metric, 0L);
+        return values.get(metric.ordinal());
     }
 
     public Map<TaskMetric, Long> copyValues() {
-        return new EnumMap<>(values);
+        Map<TaskMetric, Long> copy = new EnumMap<>(TaskMetric.class);
+        for (TaskMetric metric : TaskMetric.values()) {
+            copy.put(metric, getValue(metric));
+        }
+        return copy;
     }
 }

@@ -4,14 +4,7 @@ import io.bullpen.data.Position;
 import java.util.List;
 
 /** A message between two tasks of one generation. Steps are numbered from 1. */
-public sealed interface TaskMessage
-        permits TaskMessage.ProgressRequest,
-                TaskMessage.Progress,
-                TaskMessage.StepStart,
-                TaskMessage.ActiveSteps,
-                TaskMessage.Bundle,
-                TaskMessage.OutputCommitted,
-                CheckpointPart {
+public sealed interface TaskMessage {
     /** Asks a task that started before its parent to repeat its {@link Progress}. */
     record ProgressRequest() implements TaskMessage {}
 
@@ -22,7 +15,7 @@ public sealed interface TaskMessage
      * @param limit the furthest end of the next step
      * @param backlogged true if the row budget, not a watermark, determines {@code limit}
      * @param creditedStep the last step for which the task holds no more than its share of memory
-     * @param stepBytes the larger of the bytes that the task sent and received in that step
+     * @param stepBytes the larger of the bytes that the task sent and received in that step, per shard
      * @param firstRowNanos the lowest event time of a buffered row, or {@code Long.MAX_VALUE}
      * @param committed the end of the last step whose output is committed
      * @param standby true if a task has not taken over, so that {@code limit} can depend on a leader epoch that is not stored
@@ -103,6 +96,6 @@ public sealed interface TaskMessage
             long step, int stage, int round, boolean relayed, boolean continued, List<ShuffleMessage> shuffleMessages)
             implements TaskMessage {}
 
-    /** Reports that a task, or a subtree of tasks, has committed its output up to the open checkpoint. */
-    record OutputCommitted() implements TaskMessage {}
+    /** Carries {@code content} from shard {@code sender} to shard {@code receiver}. */
+    record ShardEnvelope(int sender, int receiver, ShardMessage content) implements TaskMessage {}
 }

@@ -18,7 +18,7 @@ public enum TaskMetric {
     EXCHANGE_MESSAGES,
     STEPS,
     COMMITS,
-    /** Time spent decoding records and running stages. */
+    /** Time spent decoding records and running stages, in all shards together. */
     BUSY_MILLIS,
     /** Gauge: the duration of the last commit. */
     LAST_COMMIT_MILLIS,
@@ -28,6 +28,8 @@ public enum TaskMetric {
     MAX_SNAPSHOT_MILLIS,
     /** Gauge: the most steps that have been in progress at once. */
     MAX_PENDING_STEPS,
+    /** Gauge: the shards that the task computes, one for each thread that it may occupy. */
+    SHARDS,
     /** Gauge: accepted rows in memory that wait for a step. */
     BUFFERED_BYTES,
     /** Gauge: accepted rows that wait for a step in pages of the state store. */
@@ -40,9 +42,9 @@ public enum TaskMetric {
     PAGED_BYTES,
     /** Gauge: operator state, in memory and on disk. */
     STATE_BYTES,
-    /** Gauge: one thread's share of the state that its worker can keep in memory. */
+    /** Gauge: the task's share of the state that its worker can keep in memory. */
     STATE_MEMORY_BYTES,
-    /** Gauge: one thread's share of the state that its worker may hold. */
+    /** Gauge: the task's share of the state that its worker may hold. */
     STATE_LIMIT_BYTES,
     /** Gauge: how long the current fetch of the source has been unanswered. */
     FETCH_WAIT_MILLIS,

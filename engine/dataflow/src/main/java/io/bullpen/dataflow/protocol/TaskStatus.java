@@ -33,6 +33,10 @@ public record TaskStatus(
         return new TaskId(dataflowId, generation, taskIndex);
     }
 
+    public int getShardCount() {
+        return metrics.getOrDefault(TaskMetric.SHARDS, 1L).intValue();
+    }
+
     public TaskStatus withoutLoads() {
         return new TaskStatus(
                 dataflowId,

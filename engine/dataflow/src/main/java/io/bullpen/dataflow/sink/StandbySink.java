@@ -42,6 +42,8 @@ public final class StandbySink implements TaskSink {
     /** What the fenced generation has committed, or null before the takeover. */
     private Generation.@Nullable Recovery inherited;
 
+    private Predicate<SourcePoint> isReleased = _ -> false;
+
     private record HeldStep(Position start, Position end, List<PagedChunk> chunks) {
         long countBytes() {
             return chunks.stream()
@@ -79,13 +81,14 @@ public final class StandbySink implements TaskSink {
     /**
      * Commits the held output that {@code recovery} does not cover.
      *
-     * @param isReleased tells whether the side output of a record has moved to another dataflow since it was read
+     * @param isReleased tells whether the side output of a record has moved to another dataflow since it was read. It
+     *     applies until {@link #finishTakeover}.
      */
     public void takeOver(Generation.Recovery recovery, Predicate<SourcePoint> isReleased) {
         inherited = recovery;
         // A cut may now fall into steps that had no rows in the fenced generation.
         committed = getCommittedPosition();
-        sideOutputs.removeIf(output -> isReleased.test(output.source()));
+        this.isReleased = isReleased;
         sideOutputs.forEach(output -> addSideOutput(output.source(), output.record()));
         sideOutputs.clear();
         while (!steps.isEmpty()) {
@@ -95,6 +98,11 @@ public final class StandbySink implements TaskSink {
         var _ = target.requireReadPositions();
         target.expediteCommit();
         target.flush();
+    }
+
+    /** Notes that every side output that was read before the takeover has been added. */
+    public void finishTakeover() {
+        isReleased = _ -> false;
     }
 
     /** A standby takes no checkpoint, so nothing waits for the future of a held step, which never completes. */
@@ -114,7 +122,8 @@ public final class StandbySink implements TaskSink {
     @Override
     public void addSideOutput(SourcePoint source, RecordChunk record) {
         if (inherited != null) {
-            if (source.offset() >= inherited.sideOutputOffsets().getOrDefault(source.partition(), 0L)) {
+            if (source.offset() >= inherited.sideOutputOffsets().getOrDefault(source.partition(), 0L)
+                    && !isReleased.test(source)) {
                 target.addSideOutput(source, record);
             }
         } else if (!isCommitted(source)) {

@@ -1,6 +1,7 @@
 package io.bullpen.dataflow.source;
 
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
 import java.util.ArrayDeque;
@@ -57,6 +58,13 @@ final class SharedDecoding {
         freeBytes.set(MAX_EXPANSION * maxFetchBytes);
         records.listBatches().forEach(batch -> unclaimedJobs.add(new Job(partition, batch, history)));
         return !unclaimedJobs.isEmpty();
+    }
+
+    /** Lets the other threads of {@code queue} decode the offered batches when they have no other work. */
+    void startDecoders(WorkQueue queue) {
+        for (int count = Math.min(MAX_DECODER_COUNT, queue.getParallelism() - 1); count > 0; count--) {
+            queue.executeItem(Long.MAX_VALUE, this::decodeBatches);
+        }
     }
 
     /** Decodes offered batches while there are any. Any thread may call it. */

@@ -10,10 +10,10 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
-import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMetric;
-import io.bullpen.dataflow.sink.TaskSink;
+import io.bullpen.dataflow.sink.ReaderSink;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
@@ -25,21 +25,21 @@ import org.jspecify.annotations.Nullable;
 final class SideOutputs {
     private static final Json JSON = new Json();
 
-    private final TaskAssignment task;
+    private final ShardAssignment task;
     private final Namespace namespace;
     private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
-    private final TaskSink sink;
+    private final ReaderSink sink;
     private DataflowEntry dataflow;
 
     SideOutputs(
-            TaskAssignment task,
+            ShardAssignment task,
             Namespace namespace,
             TaskCounters counters,
             DataflowInput input,
             StreamEntry stream,
-            TaskSink sink) {
+            ReaderSink sink) {
         this.task = task;
         this.namespace = namespace;
         this.counters = counters;

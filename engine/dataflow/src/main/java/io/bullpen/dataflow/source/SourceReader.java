@@ -10,11 +10,11 @@ import io.bullpen.dataflow.archive.ArchiveTopic;
 import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.protocol.MissingData;
-import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
-import io.bullpen.dataflow.sink.TaskSink;
+import io.bullpen.dataflow.sink.ReaderSink;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
@@ -54,14 +54,14 @@ public final class SourceReader {
     /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
     private static final int HEAVY_BACKLOG_DIVISOR = 16;
 
-    private final TaskAssignment task;
+    private final ShardAssignment task;
     private final TaskHost host;
     private final Scope scope;
     private final MemoryAccount.Reservation reservation;
     private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
-    private final TaskSink sink;
+    private final ReaderSink sink;
     private final Runnable progressListener;
     private final List<SourcePartition> partitions = new ArrayList<>();
     private final RecordClassifier classifier;
@@ -89,14 +89,14 @@ public final class SourceReader {
     private @Nullable SourcePartition heavyPartition;
 
     public SourceReader(
-            TaskAssignment task,
+            ShardAssignment task,
             TaskHost host,
             Scope scope,
             StateStore store,
             TaskCounters counters,
             DataflowInput input,
             StreamEntry stream,
-            TaskSink sink,
+            ReaderSink sink,
             Runnable progressListener) {
         this.task = task;
         this.host = host;
@@ -132,7 +132,7 @@ public final class SourceReader {
                 startSampler());
         List<SourcePoint> replayPoints = input.selectPoints(task.getCheckpoint().replayPoints());
         for (int index = 0; index < stream.partitionCount(); index++) {
-            if (stream.getReaderTask(index, task.getTaskCount()) == task.id().index()) {
+            if (stream.getReaderShard(index, task.getShardCount()) == task.shard()) {
                 SourcePoint start = SourcePoint.selectPoint(replayPoints, index);
                 partitions.add(new SourcePartition(stream.table(), start, scope.getElapsedMillis()));
             }
@@ -317,15 +317,15 @@ public final class SourceReader {
         SchemaHistory history = classifier.getHistory();
         return fetch.thenApply(results -> {
             if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) {
-                host.runInOtherTasks(task.id(), sharedDecoding::decodeBatches);
+                sharedDecoding.startDecoders(host.getWorkQueue(task.id()));
             }
             return results;
         });
     }
 
     private RowSampler startSampler() {
-        int readerCount = Math.min(task.getTaskCount(), stream.partitionCount());
-        RowSampler sampler = new RowSampler(stream.table(), task.id().index(), task.getTaskCount(), readerCount);
+        int readerCount = Math.min(task.getShardCount(), stream.partitionCount());
+        RowSampler sampler = new RowSampler(stream.table(), task.shard(), task.getShardCount(), readerCount);
         scope.schedulePeriodically(
                 SampleReport.INTERVAL_MILLIS,
                 () -> sampler.takeReport().ifPresent(report -> host.reportSample(task.id(), input.table(), report)));
@@ -424,7 +424,10 @@ public final class SourceReader {
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
         long nextFetchMillis = behind
                 ? fetchStartMillis
-                : fetchStartMillis + host.getSettings().computeFetchIntervalMillis(task.getTaskCount());
+                : fetchStartMillis
+                        + host.getSettings()
+                                .computeFetchIntervalMillis(
+                                        task.getGeneration().tasks().size());
         long pauseMillis = behind && !task.dataflow().primary() ? catchUpBackoff.computePauseMillis() : 0;
         scope.schedule(Math.max(pauseMillis, nextFetchMillis - scope.getElapsedMillis()), this::resumeFetching);
     }
@@ -443,7 +446,9 @@ public final class SourceReader {
     }
 
     private void storeEpoch(SourcePartition partition, int leaderEpoch) {
-        var _ = sink.requireReadPositions()
-                .thenRun(() -> truncationGuard.onEpochStored(partition.getIndex(), leaderEpoch));
+        var _ = sink.requireReadPositions().thenRun(() -> {
+            truncationGuard.onEpochStored(partition.getIndex(), leaderEpoch);
+            progressListener.run();
+        });
     }
 }

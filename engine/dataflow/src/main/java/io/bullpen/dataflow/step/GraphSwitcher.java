@@ -16,7 +16,7 @@ import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * step from that time is announced, so the graph is built only then. Empty steps run on the previous graph.
  */
 public final class GraphSwitcher {
-    private final TaskAssignment task;
+    private final ShardAssignment task;
     private final TaskLocation location;
     private final PlanCache planCache;
     private final Scope scope;
@@ -61,7 +61,7 @@ public final class GraphSwitcher {
     }
 
     public GraphSwitcher(
-            TaskAssignment task,
+            ShardAssignment task,
             TaskLocation location,
             PlanCache planCache,
             Scope scope,

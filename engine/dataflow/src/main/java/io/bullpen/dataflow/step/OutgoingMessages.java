@@ -12,19 +12,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a task still has to send of one stage's output. The first round has the rows for the next stage. */
+/** What a shard still has to send of one stage's output. The first round has the rows for the next stage. */
 final class OutgoingMessages {
     private final int sender;
     private final long maxRoundBytes;
 
-    /** Is low enough that a task to which all others send receives a few steps' worth in a round. */
+    /** Is low enough that a shard to which all others send receives a few steps' worth in a round. */
     private final long maxMessageBytes;
 
     private final Map<Integer, Deque<PagedChunk>> chunksByWriter = new HashMap<>();
+    private final List<PagedChunk> localChunks = new ArrayList<>();
     private List<StageMessage> messages;
     private long byteCount;
 
-    OutgoingMessages(int sender, List<StageMessage> messages, long maxStepBytes) {
+    /** {@code loadedBytes} of evicted state count as sent, so that they limit the rows of later steps too. */
+    OutgoingMessages(int sender, List<StageMessage> messages, long loadedBytes, long maxStepBytes) {
+        byteCount = loadedBytes;
         this.sender = sender;
         this.messages = messages;
         maxRoundBytes = 2 * maxStepBytes;
@@ -37,6 +40,20 @@ final class OutgoingMessages {
         byteCount += chunk.records().getLength();
     }
 
+    /** Adds a chunk that the sender's own task writes, which takes part in no round. */
+    void addLocalChunk(PagedChunk chunk) {
+        localChunks.add(chunk);
+        byteCount += chunk.records().getLength();
+    }
+
+    int getSender() {
+        return sender;
+    }
+
+    List<PagedChunk> getLocalChunks() {
+        return localChunks;
+    }
+
     /** Returns the bytes of all rounds. */
     long getByteCount() {
         return byteCount;
@@ -46,15 +63,14 @@ final class OutgoingMessages {
         return !chunksByWriter.isEmpty();
     }
 
-    /** Returns one shuffle message for each task that receives something in the next round. */
+    /** Returns one shuffle message for each shard that receives something in the next round. */
     List<ShuffleMessage> takeRound() {
         List<ShuffleMessage> shuffleMessages = new ArrayList<>();
         long freeBytes = maxRoundBytes;
         for (int offset = 0; offset < messages.size(); offset++) {
             // Each sender begins with another receiver, so that their rounds do not all fill the same one.
             int receiver = (sender + offset) % messages.size();
-            List<OutputChunk> chunks =
-                    takeChunks(receiver, receiver == sender ? freeBytes : Math.min(freeBytes, maxMessageBytes));
+            List<OutputChunk> chunks = takeChunks(receiver, Math.min(freeBytes, maxMessageBytes));
             if (!messages.get(receiver).isEmpty() || !chunks.isEmpty()) {
                 shuffleMessages.add(new ShuffleMessage(sender, receiver, messages.get(receiver), chunks));
             }

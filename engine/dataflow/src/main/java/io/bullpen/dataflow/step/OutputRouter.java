@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.step;
 
 import io.bullpen.catalog.Catalog;
-import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.ShardMap;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.output.PagedChunk;
@@ -15,29 +15,29 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Addresses the output of a stage, and drops the encoded rows that an earlier generation committed. */
+/** Addresses the output of one shard's stages, and drops the encoded rows that an earlier generation committed. */
 public final class OutputRouter {
-    private final int taskIndex;
-    private final Generation generation;
+    private final int shard;
+    private final ShardMap shards;
     private final long maxStepBytes;
     private final OutputPositions committed;
 
-    /** The writer of each output, from the error output on. Deriving one walks the query's plan. */
+    /** The writer shard of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
-    public OutputRouter(int taskIndex, Generation generation, long maxStepBytes) {
-        this.taskIndex = taskIndex;
-        this.generation = generation;
+    public OutputRouter(int shard, ShardMap shards, OutputPositions committed, long maxStepBytes) {
+        this.shard = shard;
+        this.shards = shards;
         this.maxStepBytes = maxStepBytes;
-        committed = generation.recovery().outputs();
+        this.committed = committed;
     }
 
-    /** Returns what this task has to send of {@code output}, of the step up to {@code end}. */
+    /** Returns what this shard has to send of {@code output}, of the step up to {@code end}. */
     OutgoingMessages routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
         if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
         }
-        var outgoing = new OutgoingMessages(taskIndex, output.messages(), maxStepBytes);
+        var outgoing = new OutgoingMessages(shard, output.messages(), output.loadedBytes(), maxStepBytes);
         for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
@@ -48,7 +48,11 @@ public final class OutputRouter {
                             || !failure.get().coversStep(chunk.queryId(), chunk.output(), end)
                             || catalog.isCompletedBefore(failure.get(), entry))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
-                outgoing.addChunk(writer, chunk);
+                if (shards.getTask(writer) == shards.getTask(shard)) {
+                    outgoing.addLocalChunk(chunk);
+                } else {
+                    outgoing.addChunk(writer, chunk);
+                }
             } else {
                 chunk.records().release();
             }
@@ -60,8 +64,7 @@ public final class OutputRouter {
         return writersByQuery.computeIfAbsent(
                 query.id(),
                 _ -> IntStream.range(StandingQuery.ERROR_OUTPUT, query.partitionCount())
-                        .map(output ->
-                                query.getWriterTask(output, generation.tasks().size()))
+                        .map(output -> query.getWriterShard(output, shards.getShardCount()))
                         .toArray());
     }
 }

@@ -8,9 +8,7 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
-import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
-import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.environment.Scope;
@@ -24,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -91,13 +90,14 @@ public final class Sequencer {
      * Continues from the recovery of the generation of {@code dataflow}, which is a standby unless it is active.
      *
      * @param intervalMillis the least time between steps without a backlog
+     * @param busyMillis the time for which the mean shard of this task has computed
      */
     public Sequencer(
             Scope scope,
             DataflowEntry dataflow,
             TaskSettings settings,
             int intervalMillis,
-            TaskCounters counters,
+            LongSupplier busyMillis,
             CheckpointTimer checkpoints,
             Consumer<TaskMessage.StepStart> announcer) {
         this.scope = scope;
@@ -106,7 +106,7 @@ public final class Sequencer {
         this.announcer = announcer;
         this.checkpoints = checkpoints;
         this.intervalMillis = intervalMillis;
-        rowBudget = new RowBudget(settings, () -> scope.getElapsedMillis() - counters.getValue(TaskMetric.BUSY_MILLIS));
+        rowBudget = new RowBudget(settings, () -> scope.getElapsedMillis() - busyMillis.getAsLong());
         spanBudget = new SpanBudget(settings.maxStepBytes());
         Generation generation = Objects.requireNonNull(dataflow.generation());
         followedEnds = generation.active() ? null : new TreeSet<>();

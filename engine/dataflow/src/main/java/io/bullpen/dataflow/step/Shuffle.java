@@ -55,7 +55,7 @@ final class Shuffle {
                 continued,
                 shuffleMessages,
                 relaysByColumn,
-                grid::getColumn);
+                shard -> grid.getColumn(links.getShardMap().getTask(shard)));
     }
 
     /** Any thread may call it. */
@@ -82,11 +82,11 @@ final class Shuffle {
                     continued,
                     shuffleMessages,
                     columnTasks,
-                    grid::getRow);
+                    shard -> grid.getRow(links.getShardMap().getTask(shard)));
         }
     }
 
-    /** {@code neighborIndex} maps the receiver of a shuffle message to the neighbor through which it is reached. */
+    /** {@code neighborIndex} maps the receiving shard of a shuffle message to the neighbor through which it is reached. */
     private void sendHop(
             Hop hop,
             boolean continued,

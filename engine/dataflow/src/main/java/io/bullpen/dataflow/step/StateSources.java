@@ -7,7 +7,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.StateSource;
-import io.bullpen.dataflow.protocol.TaskAssignment;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.planner.StateReuse;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Locates the stored state that the queries of a task have at {@code position}. */
-record StateSources(TaskAssignment task, Catalog catalog, Position position) {
+record StateSources(ShardAssignment task, Catalog catalog, Position position) {
     /** Returns the files from which the state of {@code entry} is saved, or nothing if it passes through operators. */
     Optional<StateSource> findCopySource(QueryEntry entry) {
         if (!entry.transfer().copiedAtEnd() || !position.equals(Position.atTime(entry.endNanos()))) {

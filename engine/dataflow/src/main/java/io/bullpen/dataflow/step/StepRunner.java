@@ -7,17 +7,15 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.TaskGraph;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.state.StoredState;
-import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.host.ShardLinks;
 import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
-import io.bullpen.dataflow.protocol.ShuffleMessage;
-import io.bullpen.dataflow.protocol.StepHistory;
+import io.bullpen.dataflow.protocol.ShardMessage;
 import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
-import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Scope;
 import java.util.LinkedHashMap;
@@ -32,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the stages of announced steps as their inputs arrive, oldest step first, and hands finished steps to the sink.
+ * Runs one shard's stages of announced steps as their inputs arrive, oldest step first.
  * It runs one stage per scheduler action, so that messages are handled in between.
  */
 public final class StepRunner {
@@ -41,28 +39,24 @@ public final class StepRunner {
     /** Shares no factor with the steps of a second, a minute or an hour, so that window ends are timed in proportion. */
     private static final int STEPS_PER_TIMED_STEP = 7;
 
-    private final TaskLinks links;
+    private final ShardLinks links;
     private final Scope scope;
-    private final PageStore pages;
     private final TaskCounters counters;
     private final SourceReaders readers;
-    private final TaskSink sink;
     private final CheckpointStore store;
-    private final Runnable progressListener;
-    private final OutputRouter outputRouter;
     private final GraphSwitcher graphs;
-    private final Shuffle shuffle;
-    private final StepHistory history;
+    private final OutputRouter outputRouter;
+    private final StageExchange exchange;
+    private final Runnable progressListener;
     private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
     private Catalog catalog = Catalog.EMPTY;
 
     private Position announcedEnd = Position.BEGINNING;
 
-    /** This task's share of the replay points after {@code finishedStep}. */
+    /** This shard's share of the replay points after {@code finishedStep}. */
     private List<SourcePoint> finishedReplayPoints = List.of();
 
     private long finishedStep;
-    private long finishedStepBytes;
     private boolean runScheduled;
     private long runStartNanos;
 
@@ -70,34 +64,30 @@ public final class StepRunner {
     private @Nullable PendingStep yieldedStep;
 
     public StepRunner(
-            TaskLinks links,
+            ShardLinks links,
             Scope scope,
-            PageStore pages,
             TaskCounters counters,
             SourceReaders readers,
             GraphSwitcher graphs,
             OutputRouter outputRouter,
-            TaskSink sink,
+            StageExchange exchange,
             CheckpointStore store,
             Runnable progressListener) {
+        this.outputRouter = outputRouter;
+        this.progressListener = progressListener;
         this.links = links;
         this.scope = scope;
-        this.pages = pages;
         this.counters = counters;
         this.readers = readers;
-        this.sink = sink;
-        this.store = store;
-        this.progressListener = progressListener;
         this.graphs = graphs;
-        history = new StepHistory(scope);
-        this.outputRouter = outputRouter;
-        shuffle = new Shuffle(links, input -> scope.execute(() -> onStageInput(input)));
+        this.exchange = exchange;
+        this.store = store;
     }
 
     /** Must precede the first step. */
     public void restoreCheckpoint(Checkpoint checkpoint, List<StoredState> filesByTask) {
         announcedEnd = checkpoint.position();
-        finishedReplayPoints = links.isSequencerTask() ? checkpoint.replayPoints() : List.of();
+        finishedReplayPoints = links.isRoot() ? checkpoint.replayPoints() : List.of();
         graphs.addState(filesByTask);
     }
 
@@ -106,29 +96,11 @@ public final class StepRunner {
         scheduleRun();
     }
 
-    public void onStepStart(TaskMessage.StepStart start) {
-        pendingSteps.put(start.step(), new PendingStep(start, announcedEnd));
+    /** {@code outputCommitted} completes when the task has committed the output of the step. */
+    public void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted) {
+        pendingSteps.put(start.step(), new PendingStep(start, announcedEnd, outputCommitted));
         announcedEnd = start.end();
-        history.onStepStart(start);
-        counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, pendingSteps.size());
         scheduleRun();
-    }
-
-    /** Any thread may call it. */
-    public void onBundle(TaskMessage.Bundle bundle) {
-        shuffle.onBundle(bundle);
-    }
-
-    public StepHistory getHistory() {
-        return history;
-    }
-
-    public long getFinishedStep() {
-        return finishedStep;
-    }
-
-    public long getFinishedStepBytes() {
-        return finishedStepBytes;
     }
 
     public Map<String, OperatorProfile> profileQuery(int queryId) {
@@ -145,21 +117,10 @@ public final class StepRunner {
         graphs.findGraph().ifPresent(graph -> monitor.measureIfDue(graph, catalog));
     }
 
-    /** The input includes this task's own part, so its step is pending, and has just run the preceding stage. */
-    private void onStageInput(TaskMessage.Bundle input) {
-        PendingStep step = Objects.requireNonNull(pendingSteps.get(input.step()));
-        step.addRound(input, links.getTaskCount(), pages);
-        if (input.continued()) {
-            sendRound(step, input.stage(), input.round() + 1);
-        } else {
-            scheduleRun();
-        }
-    }
-
-    private void sendRound(PendingStep step, int stage, int round) {
-        OutgoingMessages outgoing = step.getOutgoing();
-        List<ShuffleMessage> shuffleMessages = outgoing.takeRound();
-        shuffle.sendMessages(step.getAnnouncement().step(), stage, round, shuffleMessages, outgoing.hasChunks());
+    /** Takes the input of the stage after the one that this shard has last run in {@code step}, by sending shard. */
+    public void onStageInput(long step, List<StageMessage> inputs) {
+        Objects.requireNonNull(pendingSteps.get(step)).setStageInputs(inputs);
+        scheduleRun();
     }
 
     private void scheduleRun() {
@@ -191,11 +152,7 @@ public final class StepRunner {
             int stage = step.getNextStage();
             if (stage < predecessorStage && step.hasAllInputs()) {
                 long startMillis = scope.getEpochMillis();
-                if (stage < getGraph().getStageCount()) {
-                    runStage(step);
-                } else {
-                    finishStep(step);
-                }
+                runStage(step);
                 logStage(step, stage, startMillis);
                 return true;
             }
@@ -209,8 +166,8 @@ public final class StepRunner {
 
     private void logStage(PendingStep step, int stage, long startMillis) {
         LOGGER.debug(
-                "task={} step={} step_end={} checkpoint={} stage={} start={} end={}",
-                links.getTaskIndex(),
+                "shard={} step={} step_end={} checkpoint={} stage={} start={} end={}",
+                links.getShard(),
                 step.getAnnouncement().step(),
                 TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
                 step.getAnnouncement().checkpoint(),
@@ -243,21 +200,30 @@ public final class StepRunner {
     }
 
     private void finishStage(PendingStep step, TaskGraph.StageOutput output) {
-        history.addWork(
-                step.getAnnouncement().step(),
-                step.getNextStage(),
-                scope.getElapsedNanos() - runStartNanos,
-                output.isFinished() ? output.computedRowCount() : 0);
+        exchange.getHistory()
+                .addWork(
+                        step.getAnnouncement().step(),
+                        step.getNextStage(),
+                        scope.getElapsedNanos() - runStartNanos,
+                        output.isFinished() ? output.computedRowCount() : 0);
         yieldedStep = output.isFinished() ? null : step;
         if (yieldedStep != null) {
             return;
         }
         int stage = step.getNextStage();
         counters.addAmount(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
-        step.finishStage(outputRouter.routeOutput(output, step.getInterval().end(), catalog), output.loadedBytes());
-        sendRound(step, stage, 0);
+        step.finishStage();
+        boolean lastStage = step.getNextStage() == getGraph().getStageCount();
+        exchange.addOutput(
+                step.getAnnouncement().step(),
+                stage,
+                lastStage,
+                outputRouter.routeOutput(output, step.getInterval().end(), catalog));
         if (step.getAnnouncement().checkpoint()) {
             step.addState(writeState(stage));
+        }
+        if (lastStage) {
+            finishStep(step);
         }
     }
 
@@ -270,34 +236,23 @@ public final class StepRunner {
 
     private void finishStep(PendingStep step) {
         finishedStep = step.getAnnouncement().step();
-        finishedStepBytes = step.getByteCount();
         finishedReplayPoints = step.getReplayPoints();
         pendingSteps.remove(finishedStep);
-        counters.addAmount(TaskMetric.STEPS, 1);
-        CompletableFuture<Void> outputCommitted =
-                sink.addStep(step.getInterval().end(), step.listChunks());
-        history.finishStep(finishedStep, outputCommitted);
         if (step.getAnnouncement().checkpoint()) {
-            var _ = sink.requireReadPositions();
-            reportCheckpoint(step, outputCommitted);
+            reportCheckpoint(step);
         }
-        if (step.getAnnouncement().isUrgent()) {
-            sink.expediteCommit();
-        }
-        sink.flush();
         if (step.getAnnouncement().planChange()) {
             graphs.markOutdated();
         }
         progressListener.run();
     }
 
-    private void reportCheckpoint(PendingStep step, CompletableFuture<Void> outputCommitted) {
-        int collector = links.getGrid().getRowStart(links.getTaskIndex());
+    private void reportCheckpoint(PendingStep step) {
         List<SourcePoint> replayPoints = step.getReplayPoints();
         scope.whenDone(
                 store.writeFile(finishedStep, step.getState()),
-                files -> links.sendMessage(collector, CheckpointPart.ofTask(replayPoints, files)));
-        scope.whenDone(outputCommitted, _ -> links.sendMessage(collector, new TaskMessage.OutputCommitted()));
+                files -> links.sendToRowStart(CheckpointPart.ofShard(replayPoints, files)));
+        scope.whenDone(step.getOutputCommitted(), _ -> links.sendToRowStart(new ShardMessage.OutputCommitted()));
     }
 
     private TaskGraph getGraph() {

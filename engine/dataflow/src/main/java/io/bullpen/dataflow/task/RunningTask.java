@@ -4,15 +4,11 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.checkpoint.CheckpointCollector;
-import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
-import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.dataflow.protocol.CheckpointPart;
+import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
@@ -25,67 +21,57 @@ import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.dataflow.sink.StandbySink;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.sink.TransactionalSink;
-import io.bullpen.dataflow.source.SourceReader;
-import io.bullpen.dataflow.source.SourceReaders;
-import io.bullpen.dataflow.step.GraphSwitcher;
-import io.bullpen.dataflow.step.OutputRouter;
 import io.bullpen.dataflow.step.ProgressReporter;
-import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.Sequencer;
-import io.bullpen.dataflow.step.StateMonitor;
+import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.dataflow.step.StepPublisher;
-import io.bullpen.dataflow.step.StepRunner;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the parts of a task that has opened its writers, and reports their progress to the sequencer. */
+/** Connects the shards of a task that has opened its writers to its links and its sink, and reports their progress to the sequencer. */
 final class RunningTask {
     /** The output that a standby holds, in steps of the largest size. A writer has up to half of that uncommitted. */
     private static final int MAX_HELD_STEPS = 8;
 
     private final TaskAssignment task;
-    private final TaskSettings settings;
     private final TaskLinks links;
     private final Scope scope;
-    private final PageStore pages;
     private final TaskCounters counters = new TaskCounters();
     private final TransactionalSink sink;
     /** Precedes {@code sink} in a task that has started as a standby. */
     private final @Nullable StandbySink standbySink;
 
     private final TaskSink output;
-    private final CheckpointStore store;
-    private final SourceReaders readers;
-    private final StepRunner runner;
-    private final CheckpointCollector checkpoints;
+    private final StageExchange exchange;
+    private final TaskParts parts;
+    private final SortedMap<Integer, ShardActor> shards = new TreeMap<>();
+    private final SortedMap<Integer, ReadProgress> readProgressByShard = new TreeMap<>();
     private final @Nullable Sequencer sequencer;
     private final StepPublisher publisher;
     private final ProgressReporter reporter;
-    private final StateMonitor stateMonitor;
+
     private long creditedStep;
     private long announcedStep;
-    private int rowBudget;
-    private long reservedRowBytes;
+    private volatile boolean outputFull;
 
     RunningTask(
-            TaskAssignment task,
-            TaskHost host,
-            Scope scope,
-            PageStore pages,
-            Catalog catalog,
-            List<LogWriter> outputWriters,
-            CheckpointStore store) {
+            TaskAssignment task, TaskHost host, Scope scope, List<LogWriter> outputWriters, List<ShardActor> actors) {
         this.task = task;
         this.scope = scope;
-        this.pages = pages;
-        this.store = store;
-        settings = host.getSettings();
+        TaskSettings settings = host.getSettings();
         links = new TaskLinks(task.id(), task.getGeneration(), host);
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
+        long maxStepBytes = settings.maxStepBytes() * actors.size();
         Position start = task.getCheckpoint().position();
         sink = new TransactionalSink(
                 task.id(),
@@ -93,44 +79,50 @@ final class RunningTask {
                 scope,
                 outputWriters,
                 start,
-                2 * settings.maxStepBytes(),
+                2 * maxStepBytes,
                 new CommitSchedule(settings.latencyTargetMillis(), stepIntervalMillis),
                 this::onProgress);
         standbySink = task.getGeneration().active()
                 ? null
-                : new StandbySink(sink, scope, start, MAX_HELD_STEPS * settings.maxStepBytes());
+                : new StandbySink(sink, scope, start, MAX_HELD_STEPS * maxStepBytes);
         output = standbySink == null ? sink : standbySink;
-        readers = new SourceReaders(task.dataflow().listInputs().stream()
-                .map(input -> new SourceReader(
-                        task,
-                        host,
-                        scope,
-                        pages.getStateStore(),
-                        counters,
-                        input,
-                        catalog.getStream(input.table()),
-                        output,
-                        this::onProgress))
-                .toList());
-        var graphs = new GraphSwitcher(task, links.getLocation(), host.getPlanCache(), scope, pages, store, readers);
-        var router = new OutputRouter(task.id().index(), task.getGeneration(), settings.maxStepBytes());
-        runner =
-                new StepRunner(links, scope, pages, counters, readers, graphs, router, output, store, this::onProgress);
+        exchange = new StageExchange(links, scope, output, this::onProgress);
         CheckpointTimer timer = new CheckpointTimer(scope, start);
-        checkpoints = new CheckpointCollector(links, scope, store, timer);
+        parts = new TaskParts(
+                host,
+                scope,
+                links,
+                counters,
+                output,
+                () -> outputFull,
+                this::updateCredit,
+                exchange,
+                timer,
+                this::onReadProgress);
+        for (ShardActor actor : actors) {
+            shards.put(actor.getIndex(), actor);
+            exchange.addShard(
+                    actor.getIndex(),
+                    (step, inputs) -> actor.execute(shard -> shard.onStageInput(step, inputs)),
+                    actor.getPages());
+        }
         publisher = new StepPublisher(task, host, timer);
         sequencer = links.isSequencerTask()
                 ? new Sequencer(
-                        scope, task.dataflow(), settings, stepIntervalMillis, counters, timer, this::announceStep)
+                        scope,
+                        task.dataflow(),
+                        settings,
+                        stepIntervalMillis,
+                        () -> counters.getValue(TaskMetric.BUSY_MILLIS) / shards.size(),
+                        timer,
+                        this::announceStep)
                 : null;
         reporter = new ProgressReporter(
                 links, scope, settings.computeFetchIntervalMillis(task.getTaskCount()), this::reportProgress);
-        stateMonitor = new StateMonitor(settings, scope, pages);
-        rowBudget = RowBudget.getInitialRows(settings);
     }
 
-    void start(Catalog catalog, List<StoredState> stateFiles) {
-        runner.restoreCheckpoint(task.getCheckpoint(), stateFiles);
+    void start(Catalog catalog) {
+        shards.values().forEach(actor -> actor.start(parts, catalog));
         links.sendToChildren(new TaskMessage.ProgressRequest());
         if (sequencer != null) {
             sequencer.start();
@@ -145,8 +137,7 @@ final class RunningTask {
         if (standbySink != null && standbySink.isHolding() && catalog.isActive(id.dataflowId(), id.generation())) {
             takeOver(standbySink, Objects.requireNonNull(catalog.dataflows().get(id.dataflowId())));
         }
-        runner.onCatalog(catalog);
-        readers.onCatalog(catalog);
+        executeInShards(shard -> shard.onCatalog(catalog));
         if (sequencer != null) {
             publisher.onCatalog(catalog);
             sequencer.onCatalog(catalog);
@@ -154,7 +145,7 @@ final class RunningTask {
         onProgress();
     }
 
-    /** Any thread may call it. What other tasks wait for is forwarded at once, because this task may be in a long stage. */
+    /** Any thread may call it. What other tasks wait for is forwarded at once, because this task's thread may be busy. */
     void deliverMessage(int sender, TaskMessage message) {
         if (message instanceof TaskMessage.Bundle) {
             onMessage(sender, message);
@@ -170,87 +161,98 @@ final class RunningTask {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
             case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
-            case CheckpointPart part -> checkpoints.onPart(sender, part);
-            case TaskMessage.OutputCommitted _ -> checkpoints.onOutputCommitted(sender);
-            case TaskMessage.Bundle bundle -> runner.onBundle(bundle);
+            case TaskMessage.ShardEnvelope envelope ->
+                Objects.requireNonNull(shards.get(envelope.receiver()))
+                        .execute(shard -> shard.onMessage(envelope.sender(), envelope.content()));
+            case TaskMessage.Bundle bundle -> exchange.onBundle(bundle);
             case TaskMessage.ActiveSteps steps -> followSteps(steps);
             // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
             case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
             case TaskMessage.StepStart start -> {
                 announcedStep = start.step();
-                rowBudget = start.nextRowBudget();
-                readers.onStepAnnounced(start.end());
-                runner.onStepStart(start);
-                onProgress();
+                CompletableFuture<Void> outputCommitted = exchange.openStep(start);
+                counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
+                executeInShards(shard -> shard.onStepStart(start, outputCommitted));
             }
         }
     }
 
-    long hold(long version, boolean includeReader) {
-        if (includeReader) {
-            readers.holdRecords(version);
-        }
+    /** Is {@link Sequencer#holdSteps}, or returns {@code Long.MIN_VALUE} in any other task than the sequencer's. */
+    long holdSteps(long version) {
         return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
     }
 
-    List<TaskStatus.PartitionStatus> samplePartitions() {
-        return readers.sampleStatus();
+    /** Holds the readers until the catalog is newer than {@code version}, and returns their partitions. */
+    CompletableFuture<List<TaskStatus.PartitionStatus>> holdReaders(long version) {
+        return submitToShards(shard -> shard.holdReaders(version))
+                .thenApply(
+                        partitions -> partitions.stream().flatMap(List::stream).toList());
     }
 
     /** Any thread may call it. */
     List<StepTiming> listSteps() {
-        return runner.getHistory().listSteps();
+        return exchange.getHistory().listSteps();
     }
 
     void requestCheckpoint() {
         Objects.requireNonNull(sequencer).requestCheckpoint();
     }
 
-    Map<String, OperatorProfile> profileQuery(int queryId) {
-        return runner.profileQuery(queryId);
+    /** Returns the counters of a query's operators by node ID, for each shard. */
+    CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(int queryId) {
+        return submitToShards(shard -> shard.profileQuery(queryId));
     }
 
-    List<Integer> listLargestQueries() {
-        return runner.listLargestQueries(stateMonitor);
+    /** Passes a status to {@code receiver} when every shard has answered. */
+    void sampleStatus(Consumer<TaskStatus> receiver) {
+        scope.whenDone(submitToShards(Shard::sampleStatus), statuses -> receiver.accept(combineStatuses(statuses)));
     }
 
-    TaskStatus sampleStatus() {
-        runner.measureState(stateMonitor);
+    private TaskStatus combineStatuses(List<ShardStatus> statuses) {
         Map<TaskMetric, Long> metrics = counters.copyValues();
+        for (ShardStatus status : statuses) {
+            status.gauges().forEach((metric, value) -> metrics.merge(metric, value, Long::sum));
+            metrics.merge(TaskMetric.FETCH_WAIT_MILLIS, status.fetchWaitMillis(), Math::max);
+        }
         metrics.putAll(sink.getMetrics());
         metrics.putAll(links.getMetrics());
-        metrics.put(TaskMetric.FETCH_WAIT_MILLIS, readers.getFetchWaitMillis());
+        metrics.put(TaskMetric.STEPS, exchange.getFinishedStep());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
-        metrics.put(TaskMetric.BUFFERED_BYTES, readers.getBufferedBytes());
-        metrics.put(TaskMetric.SPILLED_BYTES, readers.getSpilledBytes());
         metrics.put(
                 TaskMetric.UNCOMMITTED_BYTES,
                 sink.getUncommittedBytes() + (standbySink == null ? 0 : standbySink.getHeldBytes()));
-        metrics.put(TaskMetric.STATE_BYTES, stateMonitor.getStateBytes());
-        metrics.put(TaskMetric.STATE_MEMORY_BYTES, settings.getMaxResidentBytes());
-        metrics.put(TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes());
-        metrics.put(TaskMetric.RESERVED_BYTES, pages.getReservation().getReservedBytes());
-        metrics.put(TaskMetric.PAGED_BYTES, pages.getDiskBytes());
         TaskId id = task.id();
         return new TaskStatus(
                 id.dataflowId(),
                 id.generation(),
                 id.index(),
                 getCommittedPosition().timeNanos(),
-                readers.sampleStatus(),
+                statuses.stream()
+                        .flatMap(status -> status.partitions().stream())
+                        .toList(),
                 sink.getCommittedRowCounts(),
                 sink.listRecentErrors(),
                 metrics,
-                checkpoints.getLastComplete(),
-                stateMonitor.getDiagnostics(),
+                statuses.getFirst().lastCheckpoint(),
+                QueryDiagnostics.combineShards(
+                        statuses.stream().map(ShardStatus::diagnostics).toList()),
                 standbySink == null ? null : standbySink.sampleStatus());
+    }
+
+    private void executeInShards(Consumer<Shard> action) {
+        shards.values().forEach(actor -> actor.execute(action));
+    }
+
+    private <T> CompletableFuture<List<T>> submitToShards(Function<Shard, T> action) {
+        return Futures.collectAll(
+                shards.values().stream().map(actor -> actor.submit(action)).toList());
     }
 
     private void followSteps(TaskMessage.ActiveSteps steps) {
         if (standbySink != null && standbySink.isHolding()) {
             links.sendToChildren(steps);
             standbySink.onCommitted(steps.committed());
-            store.discardQueryStates(steps.checkpoint());
+            executeInShards(shard -> shard.discardQueryStates(steps.checkpoint()));
             if (sequencer != null) {
                 sequencer.followSteps(steps);
             }
@@ -261,9 +263,9 @@ final class RunningTask {
     private void takeOver(StandbySink held, DataflowEntry dataflow) {
         Generation.Recovery recovery =
                 Objects.requireNonNull(dataflow.generation()).recovery();
-        store.discardQueryStates(recovery.checkpoint().position());
         held.takeOver(recovery, source -> !dataflow.ownsRecord(source));
-        readers.inheritPositions(recovery);
+        executeInShards(shard -> shard.takeOver(recovery));
+        scope.whenDone(submitToShards(_ -> true), _ -> held.finishTakeover());
         if (sequencer != null) {
             sequencer.takeOver(recovery);
         }
@@ -289,25 +291,42 @@ final class RunningTask {
         }
     }
 
-    private void onProgress() {
-        long bufferedBytes = readers.getBufferedBytes();
-        pages.getReservation().addBytes(bufferedBytes - reservedRowBytes);
-        reservedRowBytes = bufferedBytes;
-        Position watermark = Position.atTime(readers.getWatermarkNanos());
-        Position rowLimit = readers.findLimit(rowBudget);
-        if (!output.isFull()) {
-            creditedStep = runner.getFinishedStep();
+    private void onReadProgress(ReadProgress progress, int shard) {
+        readProgressByShard.put(shard, progress);
+        onProgress();
+    }
+
+    private void updateCredit() {
+        boolean wasFull = outputFull;
+        outputFull = output.isFull();
+        if (!outputFull) {
+            creditedStep = exchange.getFinishedStep();
+            if (wasFull) {
+                executeInShards(Shard::tryFetch);
+            }
         }
-        TaskMessage.Progress progress = new TaskMessage.Progress(
-                readers.hasPartitions() ? announcedStep : Long.MAX_VALUE,
-                Position.min(watermark, rowLimit),
-                watermark.isAbove(rowLimit),
-                creditedStep,
-                (long) (runner.getFinishedStepBytes() / pages.getReservation().getAvailableFraction()),
-                readers.findFirstTimeNanos(),
-                getCommittedPosition(),
-                standbySink != null && standbySink.isHolding());
-        reporter.onProgress(task.id().index(), progress);
-        readers.tryFetch();
+    }
+
+    private void onProgress() {
+        updateCredit();
+        if (readProgressByShard.size() < shards.size()) {
+            return;
+        }
+        ReadProgress read = readProgressByShard.values().stream()
+                .reduce(ReadProgress::combine)
+                .orElseThrow();
+        double availableFraction =
+                shards.firstEntry().getValue().getPages().getReservation().getAvailableFraction();
+        reporter.onProgress(
+                task.id().index(),
+                new TaskMessage.Progress(
+                        read.announcedStep(),
+                        read.limit(),
+                        read.backlogged(),
+                        creditedStep,
+                        (long) (exchange.getFinishedStepBytes() / availableFraction),
+                        read.firstRowNanos(),
+                        getCommittedPosition(),
+                        read.standby()));
     }
 }

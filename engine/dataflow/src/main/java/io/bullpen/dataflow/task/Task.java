@@ -4,11 +4,9 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
-import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
-import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
-import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -18,17 +16,17 @@ import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
-import io.bullpen.state.MemoryExhaustedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's share of one generation of a dataflow. Any thread may call its methods, which only queue or forward work. A task
+ * One worker's share of one generation of a dataflow. Any thread may call its methods, which only queue or forward work. A task
  * never recovers by itself: its first failure stops it, and the coordinator starts another generation.
  */
 public final class Task {
@@ -36,7 +34,7 @@ public final class Task {
 
     private final TaskAssignment assignment;
     private final TaskHost host;
-    private final PageStore pages;
+    private final Scheduler thread;
     private final Scope scope;
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
@@ -44,12 +42,12 @@ public final class Task {
     private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
 
+    /** {@code thread} runs only the protocol, and may be shared with other tasks. */
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
-        scope = new Scope(thread, failure -> host.reportFailure(id, attributeExhaustion(failure)));
+        scope = new Scope(thread, failure -> host.reportFailure(id, failure));
         assignment = new TaskAssignment(id, dataflow);
         this.host = host;
-        pages = host.openPageStore();
-        scope.addCloseAction(pages::close);
+        this.thread = thread;
     }
 
     /**
@@ -64,23 +62,29 @@ public final class Task {
                 Futures.collectAll(namespace.listOutputWriterIds(id.dataflowId(), id.generation(), id.index()).stream()
                         .map(this::openWriter)
                         .toList());
-        CompletableFuture<LogWriter> stateWriter =
-                openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), id.index()));
+        List<ShardAssignment> shards = assignment.listShards();
+        CompletableFuture<List<LogWriter>> stateWriters = Futures.collectAll(shards.stream()
+                .map(shard -> openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), shard.shard())))
+                .toList());
         scope.whenDone(
-                CompletableFuture.allOf(outputWriters, stateWriter).thenCompose(_ -> host.readLatestCatalog()),
+                CompletableFuture.allOf(outputWriters, stateWriters).thenCompose(_ -> host.readLatestCatalog()),
                 latest -> {
                     if (!latest.hasCopy(id.dataflowId(), id.generation())) {
                         scope.close();
                         return;
                     }
-                    CheckpointStore store = new CheckpointStore(assignment, host, scope, pages, stateWriter.join());
+                    List<ShardActor> actors = IntStream.range(0, shards.size())
+                            .mapToObj(index -> new ShardActor(
+                                    shards.get(index),
+                                    host,
+                                    scope,
+                                    thread,
+                                    stateWriters.join().get(index)))
+                            .toList();
                     scope.whenDone(
-                            store.readOverlappingFiles(id.dataflowId(), assignment.getCheckpoint()),
-                            files -> run(
-                                    new RunningTask(
-                                            assignment, host, scope, pages, catalog, outputWriters.join(), store),
-                                    catalog,
-                                    files));
+                            Futures.collectAll(
+                                    actors.stream().map(ShardActor::readState).toList()),
+                            _ -> run(new RunningTask(assignment, host, scope, outputWriters.join(), actors), catalog));
                 });
     }
 
@@ -112,11 +116,10 @@ public final class Task {
         scope.execute(() -> {
             if (running == null) {
                 // The active generation is held too, and must not wait while a standby reads its checkpoint.
-                deferredEvents.add(task -> task.hold(version, includeReader));
+                deferredEvents.add(task -> holdTask(task, version, includeReader, (_, _) -> {}));
                 acknowledge.accept(Long.MIN_VALUE, List.of());
             } else {
-                acknowledge.accept(
-                        running.hold(version, includeReader), includeReader ? running.samplePartitions() : List.of());
+                holdTask(running, version, includeReader, acknowledge);
             }
         });
     }
@@ -126,9 +129,9 @@ public final class Task {
         postEvent(RunningTask::requestCheckpoint);
     }
 
-    /** Passes the counters of a query's operators, by node ID, to {@code receiver}. */
-    public void profileQuery(int queryId, Consumer<Map<String, OperatorProfile>> receiver) {
-        postEvent(task -> receiver.accept(task.profileQuery(queryId)));
+    /** Passes the counters of a query's operators, for each shard by node ID, to {@code receiver}. */
+    public void profileQuery(int queryId, Consumer<List<Map<String, OperatorProfile>>> receiver) {
+        postEvent(task -> scope.whenDone(task.profileQuery(queryId), receiver));
     }
 
     public Generation getGeneration() {
@@ -146,33 +149,37 @@ public final class Task {
         return status;
     }
 
-    /** The last status can precede all of the state, because a replay rebuilds that quickly. */
-    private Throwable attributeExhaustion(Throwable failure) {
-        RunningTask started = running;
-        if (started == null
-                || !(failure instanceof MemoryExhaustedException exhaustion)
-                || !exhaustion.getQueryIds().isEmpty()) {
-            return failure;
-        }
-        try {
-            return exhaustion.withQueryIds(started.listLargestQueries());
-        } catch (RuntimeException | OutOfMemoryError _) {
-            // The exhaustion has interrupted an operator, and must be reported even if that cannot be measured.
-            return failure;
-        }
-    }
-
     private CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return scope.adoptResource(host.getLog().openWriter(transactionalId), LogWriter::close);
     }
 
-    private void run(RunningTask task, Catalog catalog, List<StoredState> stateFiles) {
+    private void run(RunningTask task, Catalog catalog) {
         running = task;
-        task.start(catalog, stateFiles);
+        task.start(catalog);
         deferredEvents.forEach(event -> event.accept(task));
         deferredEvents.clear();
-        status = task.sampleStatus();
-        scope.schedulePeriodically(STATUS_INTERVAL_MILLIS, () -> status = task.sampleStatus());
+        updateStatus(task);
+    }
+
+    private void updateStatus(RunningTask task) {
+        long dueMillis = scope.getElapsedMillis() + STATUS_INTERVAL_MILLIS;
+        task.sampleStatus(sampled -> {
+            status = sampled;
+            scope.schedule(Math.max(0, dueMillis - scope.getElapsedMillis()), () -> updateStatus(task));
+        });
+    }
+
+    private void holdTask(
+            RunningTask task,
+            long version,
+            boolean includeReader,
+            BiConsumer<Long, List<TaskStatus.PartitionStatus>> acknowledge) {
+        long cutNanos = task.holdSteps(version);
+        if (includeReader) {
+            scope.whenDone(task.holdReaders(version), partitions -> acknowledge.accept(cutNanos, partitions));
+        } else {
+            acknowledge.accept(cutNanos, List.of());
+        }
     }
 
     private void postEvent(Consumer<RunningTask> event) {

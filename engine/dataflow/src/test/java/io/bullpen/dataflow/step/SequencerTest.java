@@ -15,7 +15,6 @@ import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
-import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Scope;
@@ -285,8 +284,7 @@ class SequencerTest {
         DataflowEntry created = new DataflowEntry(DATAFLOW_ID, new QueryGroup(List.of("t"), 0), 0, List.of(), true);
         DataflowEntry dataflow = created.withGeneration(generation);
         TaskSettings settings = TaskSettings.forHeap(1 << 28, Path.of("unused"));
-        sequencer =
-                new Sequencer(scope, dataflow, settings, INTERVAL_MILLIS, new TaskCounters(), checkpoints, steps::add);
+        sequencer = new Sequencer(scope, dataflow, settings, INTERVAL_MILLIS, () -> 0, checkpoints, steps::add);
         sequencer.start();
         recordChanges(new StreamEntry(TABLE, "id", 1, List.of(), Map.of()), dataflow);
     }

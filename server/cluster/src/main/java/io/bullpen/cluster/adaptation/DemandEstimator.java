@@ -96,7 +96,7 @@ final class DemandEstimator {
         if (start == null || start.generation() != sample.generation()) {
             warmUpStartMillis = sample.timeMillis();
             // Overload itself can cause takeovers, which must not hide it.
-            wasOverloaded &= start != null && start.taskCount() == sample.taskCount();
+            wasOverloaded &= start != null && start.shardCount() == sample.shardCount();
             windowStart = sample;
         } else if (!counted) {
             wasOverloaded = false;
@@ -175,13 +175,13 @@ final class DemandEstimator {
         boolean backlogged = (double) end.unreadCount() > MAX_BACKLOG_SECONDS * throughput;
         boolean overloaded = backlogged
                 && (double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
-                && busyCores > MIN_LIMITING_UTILIZATION * end.taskCount()
+                && busyCores > MIN_LIMITING_UTILIZATION * end.shardCount()
                 && end.maxUtilization() > MIN_SATURATED_UTILIZATION;
         if (!backlogged) {
             backlogTaskCount = 0;
             backlogThroughput = 0;
         } else if (overloaded && wasOverloaded && throughput > SIGNIFICANT_RATIO * backlogThroughput) {
-            backlogTaskCount = 2 * end.taskCount();
+            backlogTaskCount = 2 * end.shardCount();
             backlogThroughput = throughput;
         }
         wasOverloaded = overloaded;

@@ -14,7 +14,7 @@ import java.util.List;
 record LoadSample(
         long timeMillis,
         int generation,
-        int taskCount,
+        int shardCount,
         long busyMillis,
         long committedNanos,
         long acceptedCount,
@@ -25,7 +25,7 @@ record LoadSample(
         return new LoadSample(
                 timeMillis,
                 tasks.getFirst().generation(),
-                tasks.size(),
+                tasks.stream().mapToInt(TaskStatus::getShardCount).sum(),
                 sumMetric(tasks, TaskMetric.BUSY_MILLIS),
                 committedNanos,
                 sumMetric(tasks, TaskMetric.ACCEPTED_RECORDS),
@@ -36,7 +36,8 @@ record LoadSample(
                 (double) sumMetric(tasks, TaskMetric.STATE_BYTES)
                         / tasks.stream()
                                 .mapToLong(task ->
-                                        task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE))
+                                        task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE)
+                                                / task.getShardCount())
                                 .min()
                                 .orElseThrow(),
                 maxUtilization);

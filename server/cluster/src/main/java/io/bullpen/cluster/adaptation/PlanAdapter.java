@@ -63,17 +63,17 @@ public record PlanAdapter(
         if (generation == null || !control.getStatus().isRunning(dataflow)) {
             return current;
         }
-        int taskCount = generation.tasks().size();
+        int shardCount = generation.countShards();
         StreamEntry stream = control.getStatistics().findBusiestStream(catalog, dataflow);
         return samples.findRecentRows(dataflow.id(), stream.table())
-                .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, taskCount))
+                .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, shardCount))
                 .flatMap(rows -> costCache
                         .findCosts(catalog, dataflow)
                         .map(costs -> KeySplitChooser.chooseSplits(
                                 costs,
                                 rows,
-                                taskCount,
-                                partition -> stream.getReaderTask(partition, taskCount),
+                                shardCount,
+                                partition -> stream.getReaderShard(partition, shardCount),
                                 current)))
                 .orElse(current);
     }

@@ -74,7 +74,7 @@ public final class StatisticsStore {
                     SampleAnalyzer.analyzeSample(
                             sample,
                             taskCount,
-                            partition -> stream.getReaderTask(partition, taskCount),
+                            partition -> stream.getReaderShard(partition, taskCount),
                             joined -> Objects.requireNonNull(references.get(joined.name()))
                                     .computeRows(Long.MAX_VALUE)));
             analysesByTable.put(table, analysis);

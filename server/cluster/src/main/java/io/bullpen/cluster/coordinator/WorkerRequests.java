@@ -22,7 +22,7 @@ final class WorkerRequests {
 
     private final NodeEnvironment environment;
     private final Scope scope;
-    private final PendingRequests<Map<String, OperatorProfile>> profiles = new PendingRequests<>();
+    private final PendingRequests<List<Map<String, OperatorProfile>>> profiles = new PendingRequests<>();
     private final PendingRequests<WorkerActivity> activities = new PendingRequests<>();
 
     private record PendingRequest<T>(int replyCount, List<T> replies, CompletableFuture<List<T>> result) {}
@@ -38,12 +38,15 @@ final class WorkerRequests {
             return CompletableFuture.completedFuture(List.of());
         }
         return profiles.sendRequests(
-                generation.tasks().stream().map(Generation.TaskSlot::address).toList(),
-                (requestId, index) -> new NodeMessage.ProfileRequest(
-                        requestId,
-                        new TaskId(dataflow.id(), generation.number(), index),
-                        queryId,
-                        environment.transport().getAddress()));
+                        generation.tasks().stream()
+                                .map(Generation.TaskSlot::address)
+                                .toList(),
+                        (requestId, index) -> new NodeMessage.ProfileRequest(
+                                requestId,
+                                new TaskId(dataflow.id(), generation.number(), index),
+                                queryId,
+                                environment.transport().getAddress()))
+                .thenApply(tasks -> tasks.stream().flatMap(List::stream).toList());
     }
 
     CompletableFuture<List<WorkerActivity>> requestActivity(ClusterStatus status, boolean includesSteps) {
@@ -56,7 +59,7 @@ final class WorkerRequests {
     }
 
     void onReply(NodeMessage.ProfileReply reply) {
-        profiles.onReply(reply.requestId(), reply.profilesByNodeId());
+        profiles.onReply(reply.requestId(), reply.profilesByShard());
     }
 
     void onReply(NodeMessage.ActivityReply reply) {

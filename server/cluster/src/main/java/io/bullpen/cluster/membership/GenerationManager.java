@@ -182,7 +182,7 @@ public final class GenerationManager {
             if (active.tasks().isEmpty()) {
                 return backoff.allowsStart(term.getElapsedMillis())
                                 && membership.isSettled()
-                                && allocator.get().getTaskCount() > 0
+                                && allocator.get().getShardCount() > 0
                         ? proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED)
                         : List.of();
             }

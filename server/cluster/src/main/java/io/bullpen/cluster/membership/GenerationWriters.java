@@ -51,7 +51,9 @@ public record GenerationWriters(LogService log, Namespace namespace) {
         List<String> ids = new ArrayList<>();
         for (int task = 0; task < next.tasks().size(); task++) {
             ids.addAll(namespace.listOutputWriterIds(dataflow.id(), lastActive, task));
-            ids.add(namespace.getStateWriterId(dataflow.id(), lastActive, task));
+        }
+        for (int shard = 0; shard < next.countShards(); shard++) {
+            ids.add(namespace.getStateWriterId(dataflow.id(), lastActive, shard));
         }
         return ids;
     }

@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * What the leader knows about one worker ID. A worker that takes part in a second failure within a short time is excluded,
@@ -131,10 +129,9 @@ final class Member {
         return state == ClusterStatus.State.ACTIVE || state == ClusterStatus.State.SLOW;
     }
 
-    Stream<Generation.TaskSlot> streamSlots() {
+    /** Returns the slot of a task that has a shard for every thread of this worker. */
+    Generation.TaskSlot createSlot() {
         NodeMessage.WorkerIdentity worker = getIdentity();
-        return IntStream.range(0, worker.threadCount())
-                .mapToObj(
-                        thread -> new Generation.TaskSlot(worker.id(), worker.incarnation(), worker.address(), thread));
+        return new Generation.TaskSlot(worker.id(), worker.incarnation(), worker.address(), worker.threadCount());
     }
 }

@@ -219,7 +219,7 @@ public final class Membership {
         Optional.ofNullable(members.get(workerId)).ifPresent(member -> member.countFailure(1));
     }
 
-    /** Returns one slot per thread of each worker that should have tasks. If all are excluded, the one that failed least is used. */
+    /** Returns the largest slot of each worker that should have tasks. If all are excluded, the one that failed least is used. */
     List<Generation.TaskSlot> listUsableSlots() {
         List<Member> usable = speeds.selectWorkers();
         if (usable.isEmpty()) {
@@ -230,7 +230,7 @@ public final class Membership {
                     .toList();
             usable.forEach(Member::endExclusion);
         }
-        return usable.stream().flatMap(Member::streamSlots).toList();
+        return usable.stream().map(Member::createSlot).toList();
     }
 
     private boolean isTermNew() {

@@ -6,15 +6,12 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
+import io.bullpen.cluster.membership.ThreadLoads.WorkerThread;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -23,46 +20,27 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the threads for the copies of one dataflow. It prefers threads without tasks, and among those the fewest workers,
+ * Chooses the workers for the copies of one dataflow, each with one task and a shard for each thread that it gets. It prefers
+ * threads without shards, and among those the fewest workers,
  * so that the other workers remain for standbys.
  */
 final class SlotAllocator {
     private static final int AUTO_REPLICA_COUNT = 2;
 
     private final DataflowEntry dataflow;
-    private final SequencedSet<Generation.TaskSlot> usable;
-    private final int taskCount;
+    private final List<Generation.TaskSlot> workers;
+    private final ThreadLoads threads;
+    private final int usableThreadCount;
+    private final int shardCount;
     private final @Nullable Integer replicaCount;
-    private final Map<String, Integer> threadCounts;
-    private final Map<Generation.TaskSlot, Load> loads = new HashMap<>();
 
-    /**
-     * The tasks that other dataflows have on one thread.
-     *
-     * @param olderCount those of the active copies of older primary dataflows. Only the newer of two dataflows that share
-     *     threads moves away, or both would move to the same free threads.
-     * @param activeCount those of the active copies of all primary dataflows
-     */
-    private record Load(int olderCount, int activeCount, int standbyCount, int catchUpCount) {
-        static final Load NONE = new Load(0, 0, 0, 0);
-        static final Load CATCH_UP = new Load(0, 0, 0, 1);
-        static final Comparator<Load> ORDER = Comparator.comparingInt(Load::olderCount)
-                .thenComparingInt(Load::activeCount)
-                .thenComparingInt(load -> load.standbyCount + load.catchUpCount);
-
-        Load add(Load other) {
-            return new Load(
-                    olderCount + other.olderCount,
-                    activeCount + other.activeCount,
-                    standbyCount + other.standbyCount,
-                    catchUpCount + other.catchUpCount);
-        }
-    }
-
-    SlotAllocator(Catalog catalog, DataflowEntry dataflow, List<Generation.TaskSlot> usable) {
+    /** {@code workers} has the largest slot of each usable worker. */
+    SlotAllocator(Catalog catalog, DataflowEntry dataflow, List<Generation.TaskSlot> workers) {
         this.dataflow = dataflow;
-        this.usable = new LinkedHashSet<>(usable);
-        threadCounts = usable.stream().collect(Collectors.toMap(Generation.TaskSlot::workerId, _ -> 1, Integer::sum));
+        this.workers = workers;
+        threads = new ThreadLoads(catalog, dataflow.id(), workers);
+        usableThreadCount =
+                workers.stream().mapToInt(Generation.TaskSlot::shardCount).sum();
         List<StreamTiming> options =
                 catalog.listStreams(dataflow).stream().map(StreamEntry::timing).toList();
         replicaCount = options.stream()
@@ -70,63 +48,54 @@ final class SlotAllocator {
                 .max(Integer::compare)
                 .orElse(null);
         int demand = dataflow.error() == null ? catalog.getTaskDemand(dataflow) : 0;
-        taskCount = catalog.findParallelism(dataflow).isEmpty()
+        shardCount = catalog.findParallelism(dataflow).isEmpty()
                 ? fitToWorkers(demand, computeThreadShare(catalog))
-                : Math.min(demand, usable.size());
-        for (DataflowEntry other : catalog.dataflows().values()) {
-            Generation generation = other.generation();
-            if (other.id() != dataflow.id() && generation != null) {
-                addLoad(
-                        generation,
-                        other.primary() ? new Load(other.id() < dataflow.id() ? 1 : 0, 1, 0, 0) : Load.CATCH_UP);
-                generation
-                        .standbys()
-                        .forEach(standby -> addLoad(standby, other.primary() ? new Load(0, 0, 1, 0) : Load.CATCH_UP));
-            }
-        }
+                : Math.min(demand, usableThreadCount);
     }
 
-    int getTaskCount() {
-        return taskCount;
+    int getShardCount() {
+        return shardCount;
     }
 
     /** Returns true if no other threads would serve the active copy better than those of {@code copy}. */
     boolean isWellPlaced(Generation copy) {
+        ToIntFunction<WorkerThread> olderCount = thread -> thread.load().olderCount();
         return hasUsableSlots(copy)
-                && copy.tasks().stream()
-                                .mapToInt(slot -> getLoad(slot).olderCount())
-                                .sum()
-                        == usable.stream()
-                                .mapToInt(slot -> getLoad(slot).olderCount())
+                && threads.streamThreads(copy).mapToInt(olderCount).sum()
+                        == threads.streamThreads()
+                                .mapToInt(olderCount)
                                 .sorted()
-                                .limit(taskCount)
+                                .limit(shardCount)
                                 .sum();
     }
 
     boolean isUsable(Generation.TaskSlot slot) {
-        return usable.contains(slot);
+        return threads.streamThreads(slot).count() == slot.shardCount();
     }
 
     /** Returns true if {@code standby} can carry the load of {@code active}, even if it has to move again later. */
     boolean canReplace(Generation standby, Generation active) {
-        return standby.tasks().size() >= active.tasks().size() && usable.containsAll(standby.tasks());
+        return standby.countShards() >= active.countShards()
+                && standby.tasks().stream().allMatch(this::isUsable);
     }
 
-    /** Returns the threads for a restart. It prefers the previous workers, which have compiled the plan. */
+    /** Returns the slots for a restart. It prefers the previous workers, which have compiled the plan. */
     List<Generation.TaskSlot> chooseRestartSlots() {
         Set<String> workerIds = dataflow.proposeGeneration().listWorkerIds();
-        return chooseSlots(_ -> true, slot -> workerIds.contains(slot.workerId()) ? 0 : 1);
+        return ThreadLoads.groupThreads(
+                chooseThreads(_ -> true, thread -> workerIds.contains(thread.getWorkerId()) ? 0 : 1));
     }
 
-    /** Returns the threads for a standby that is to replace {@code active}. It avoids delaying that generation's tasks. */
+    /** Returns the slots for a standby that is to replace {@code active}. It avoids delaying that generation's tasks. */
     List<Generation.TaskSlot> chooseSuccessorSlots(Generation active) {
         Set<String> workerIds = active.listWorkerIds();
-        Set<Generation.TaskSlot> slots = Set.copyOf(active.tasks());
-        return chooseSlots(
-                _ -> true, slot -> (workerIds.contains(slot.workerId()) ? 1 : 0) + (slots.contains(slot) ? 1 : 0));
+        Set<WorkerThread> occupied = threads.streamThreads(active).collect(Collectors.toSet());
+        return ThreadLoads.groupThreads(chooseThreads(
+                _ -> true,
+                thread -> (workerIds.contains(thread.getWorkerId()) ? 1 : 0) + (occupied.contains(thread) ? 1 : 0)));
     }
 
-    /** Returns the threads for one more standby, or nothing if {@code 'replicas'} or the workers allow none. */
+    /** Returns the slots for one more standby, or nothing if {@code 'replicas'} or the workers allow none. */
     Optional<List<Generation.TaskSlot>> chooseReplicaSlots(Set<String> avoidedWorkerIds) {
         return chooseReplicaSlots(dataflow.listCopies(), avoidedWorkerIds);
     }
@@ -144,7 +113,7 @@ final class SlotAllocator {
 
     /** Returns true if {@code standby} has the size of a replica, and {@code 'replicas'} allows it. */
     boolean hasRoomFor(Generation standby) {
-        return standby.tasks().size() == taskCount && dataflow.listCopies().size() <= getMaxCopyCount();
+        return standby.countShards() == shardCount && dataflow.listCopies().size() <= getMaxCopyCount();
     }
 
     /** Returns true if {@code standby} is on threads that {@link #chooseReplicaSlots} could return if it were missing. */
@@ -152,26 +121,27 @@ final class SlotAllocator {
         List<Generation> older = dataflow.listCopies().stream()
                 .filter(copy -> copy.number() < standby.number())
                 .toList();
-        return hasUsableSlots(standby) && standby.tasks().stream().allMatch(selectReplicaSlots(older));
+        return hasUsableSlots(standby) && threads.streamThreads(standby).allMatch(selectReplicaThreads(older));
     }
 
     private Optional<List<Generation.TaskSlot>> chooseReplicaSlots(
             List<Generation> copies, Set<String> avoidedWorkerIds) {
-        return Optional.of(chooseSlots(
-                        selectReplicaSlots(copies), slot -> avoidedWorkerIds.contains(slot.workerId()) ? 1 : 0))
-                .filter(slots -> slots.size() == taskCount);
+        return Optional.of(chooseThreads(
+                        selectReplicaThreads(copies),
+                        thread -> avoidedWorkerIds.contains(thread.getWorkerId()) ? 1 : 0))
+                .filter(chosen -> chosen.size() == shardCount)
+                .map(ThreadLoads::groupThreads);
     }
 
     /** A replica shares no worker with {@code copies}. With {@code 'auto'}, it shares no thread with another primary dataflow. */
-    private Predicate<Generation.TaskSlot> selectReplicaSlots(List<Generation> copies) {
+    private Predicate<WorkerThread> selectReplicaThreads(List<Generation> copies) {
         if (!dataflow.primary() || copies.size() >= getMaxCopyCount()) {
             return _ -> false;
         }
         Set<String> workerIds =
                 copies.stream().flatMap(copy -> copy.listWorkerIds().stream()).collect(Collectors.toSet());
-        return slot -> !workerIds.contains(slot.workerId())
-                && (replicaCount != null
-                        || getLoad(slot).activeCount() + getLoad(slot).standbyCount() == 0);
+        return thread -> !workerIds.contains(thread.getWorkerId())
+                && (replicaCount != null || thread.load().primaryCount() == 0);
     }
 
     private int getMaxCopyCount() {
@@ -186,8 +156,8 @@ final class SlotAllocator {
                         && other.groupNumber() != dataflow.groupNumber())
                 .mapToInt(catalog::getTaskDemand)
                 .summaryStatistics();
-        long share = Math.max(usable.size() - others.getSum(), usable.size() / (others.getCount() + 1));
-        return (int) Math.min(usable.size(), Math.max(share, QueryGroup.MIN_THREAD_COUNT));
+        long share = Math.max(usableThreadCount - others.getSum(), usableThreadCount / (others.getCount() + 1));
+        return (int) Math.min(usableThreadCount, Math.max(share, QueryGroup.MIN_THREAD_COUNT));
     }
 
     /**
@@ -197,8 +167,10 @@ final class SlotAllocator {
     private int fitToWorkers(int demand, int threadShare) {
         int threadCount = 0;
         int replicableCount = 0;
-        for (int workerThreadCount :
-                threadCounts.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+        for (int workerThreadCount : workers.stream()
+                .map(Generation.TaskSlot::shardCount)
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
             // The share is rounded to the nearest worker, because one that two groups share limits both.
             if (threadCount >= demand || (threadCount > 0 && 2 * (threadShare - threadCount) < workerThreadCount)) {
                 break;
@@ -210,26 +182,16 @@ final class SlotAllocator {
     }
 
     private boolean hasUsableSlots(Generation copy) {
-        return copy.tasks().size() == taskCount && usable.containsAll(copy.tasks());
+        return copy.countShards() == shardCount && copy.tasks().stream().allMatch(this::isUsable);
     }
 
-    private List<Generation.TaskSlot> chooseSlots(
-            Predicate<Generation.TaskSlot> filter, ToIntFunction<Generation.TaskSlot> penalty) {
-
-        return usable.stream()
+    private List<WorkerThread> chooseThreads(Predicate<WorkerThread> filter, ToIntFunction<WorkerThread> penalty) {
+        return threads.streamThreads()
                 .filter(filter)
-                .sorted(Comparator.comparing(this::getLoad, Load.ORDER)
+                .sorted(Comparator.comparing(WorkerThread::load, ThreadLoads.Load.ORDER)
                         .thenComparingInt(penalty)
-                        .thenComparingInt(slot -> -threadCounts.getOrDefault(slot.workerId(), 0)))
-                .limit(taskCount)
+                        .thenComparingInt(thread -> -thread.worker().shardCount()))
+                .limit(shardCount)
                 .toList();
-    }
-
-    private void addLoad(Generation copy, Load load) {
-        copy.tasks().forEach(slot -> loads.merge(slot, load, Load::add));
-    }
-
-    private Load getLoad(Generation.TaskSlot slot) {
-        return loads.getOrDefault(slot, Load.NONE);
     }
 }

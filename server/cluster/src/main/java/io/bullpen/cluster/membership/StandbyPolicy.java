@@ -138,7 +138,7 @@ final class StandbyPolicy {
             }
         }
         if (moving
-                && (allocator.getTaskCount() == 0
+                && (allocator.getShardCount() == 0
                         || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
                         || dataflow.isSideOutputPass()
                         || waitedMillis > (evacuating ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {

@@ -6,6 +6,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
+import io.bullpen.dataflow.protocol.ShardMessage;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -24,7 +25,7 @@ import java.util.List;
  * </pre>
  */
 public final class NodeCodec {
-    private static final Json JSON = new Json(NodeMessage.class, TaskMessage.class);
+    private static final Json JSON = new Json(NodeMessage.class, TaskMessage.class, ShardMessage.class);
     private static final int CONTROL = 0;
     private static final int BUNDLE = 1;
 

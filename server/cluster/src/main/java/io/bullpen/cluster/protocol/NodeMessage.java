@@ -84,7 +84,7 @@ public sealed interface NodeMessage {
     record ActivityReply(long requestId, WorkerActivity activity) implements NodeMessage {}
 
     /** Answers a {@link ProfileRequest}. */
-    record ProfileReply(long requestId, Map<String, OperatorProfile> profilesByNodeId) implements NodeMessage {}
+    record ProfileReply(long requestId, List<Map<String, OperatorProfile>> profilesByShard) implements NodeMessage {}
 
     /**
      * Asks a worker to confirm that the leader's messages reach it, which its heartbeats do not show.

@@ -14,13 +14,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Gives each generation on this worker a queue of work items. Active generations share a pool, in which catch-up dataflows have a
+ * Gives each task on this worker a queue of work items. Active tasks share a pool, in which catch-up dataflows have a
  * low weight. A standby takes the second pool, so that the operating system preempts it while it restores and catches up.
  */
 final class WorkPools {
     private final List<WorkPool> pools;
 
-    /** The key is the first task of the generation. */
     private final Map<TaskId, Assignment> assignments = new ConcurrentHashMap<>();
 
     private record Assignment(WorkPool pool, WorkQueue queue) {}
@@ -40,16 +39,16 @@ final class WorkPools {
                 .count());
         WorkPool pool = active ? Collections.max(pools, load) : Collections.min(pools, load);
         int weight = primary ? WorkPool.FOREGROUND_WEIGHT : WorkPool.BACKGROUND_WEIGHT;
-        assignments.putIfAbsent(task.withIndex(0), new Assignment(pool, pool.createQueue(weight)));
+        assignments.put(task, new Assignment(pool, pool.createQueue(weight)));
     }
 
     /** Any thread may call this method. A task that has been stopped can still ask, and gets a queue of low weight. */
     WorkQueue getQueue(TaskId task) {
-        Assignment assignment = assignments.get(task.withIndex(0));
+        Assignment assignment = assignments.get(task);
         return assignment == null ? pools.getFirst().createQueue(WorkPool.BACKGROUND_WEIGHT) : assignment.queue();
     }
 
     void releaseQueue(TaskId task) {
-        assignments.remove(task.withIndex(0));
+        assignments.remove(task);
     }
 }

@@ -23,7 +23,6 @@ import io.bullpen.dataflow.task.Task;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.CpuMeter;
 import io.bullpen.environment.CpuSample;
-import io.bullpen.environment.PriorityScheduler;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.WorkQueue;
@@ -54,6 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final int HEARTBEATS_PER_LOAD_REPORT = 16;
+    private static final int THREADS_PER_PROTOCOL_THREAD = 8;
 
     /** They last until after the next probe. */
     private static final int BENCHMARKS_PER_REQUEST = 7;
@@ -61,7 +61,7 @@ public final class Worker implements AutoCloseable {
     private final NodeMessage.WorkerIdentity identity;
     private final NodeEnvironment environment;
     private final CpuMeter cpuMeter;
-    private final TaskThreads taskThreads;
+    private final List<Scheduler> protocolThreads;
     private final WorkPools workPools;
     private final Scope scope;
     private final CatalogLog catalogLog;
@@ -76,7 +76,6 @@ public final class Worker implements AutoCloseable {
     /** Written by the control thread, and read by task and transport threads to deliver messages. */
     private final Map<TaskId, Task> tasks = new ConcurrentHashMap<>();
 
-    /** The key is the first task of the failed generation. */
     private final Map<TaskId, NodeMessage.GenerationFailure> failures = new LinkedHashMap<>();
 
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
@@ -91,7 +90,7 @@ public final class Worker implements AutoCloseable {
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
 
     /**
-     * Creates a worker with {@code threadCount} slots for tasks.
+     * Creates a worker whose tasks share {@code threadCount} threads.
      *
      * @param threadFactory takes the name of a thread
      * @param warmUpLimitMillis the longest time for which a plan runs on synthetic rows; 0 disables that
@@ -113,7 +112,9 @@ public final class Worker implements AutoCloseable {
                 settings.getMaxResidentBytes() * threadCount);
         this.environment = environment;
         this.cpuMeter = cpuMeter;
-        taskThreads = new TaskThreads(threadCount, threadFactory.andThen(cpuMeter::meterThread));
+        protocolThreads = IntStream.range(0, Math.ceilDiv(threadCount, THREADS_PER_PROTOCOL_THREAD))
+                .mapToObj(index -> cpuMeter.meterThread(threadFactory.apply("protocol-" + index)))
+                .toList();
         workPools = new WorkPools(threadCount, threadFactory.andThen(cpuMeter::meterThread));
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
@@ -168,7 +169,6 @@ public final class Worker implements AutoCloseable {
             } else {
                 entry.getValue().stop();
                 tasks.remove(entry.getKey());
-                taskThreads.releaseThread(entry.getKey());
                 workPools.releaseQueue(entry.getKey());
             }
         }
@@ -207,13 +207,12 @@ public final class Worker implements AutoCloseable {
             TaskId id = new TaskId(dataflow.id(), generation.number(), index);
             if (isOwnSlot(generation.tasks().get(index)) && !tasks.containsKey(id)) {
                 LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
-                PriorityScheduler thread = taskThreads.assignThread(id, generation);
                 workPools.assignQueue(id, generation.active(), dataflow.primary());
                 Task task = new Task(
                         id,
                         dataflow.withGeneration(generation),
                         host,
-                        dataflow.primary() ? thread : thread.getBackground());
+                        protocolThreads.get((id.dataflowId() + id.generation()) % protocolThreads.size()));
                 tasks.put(id, task);
                 task.start(catalog);
             }
@@ -364,8 +363,8 @@ public final class Worker implements AutoCloseable {
         if (!tasks.containsKey(task)) {
             return;
         }
-        boolean first = !failures.containsKey(task.withIndex(0));
-        failures.merge(task.withIndex(0), failure, NodeMessage.GenerationFailure::combine);
+        boolean first = !failures.containsKey(task);
+        failures.merge(task, failure, NodeMessage.GenerationFailure::combine);
         if (first) {
             sendHeartbeat();
         }
@@ -455,8 +454,8 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public Executor getUploadThread(TaskId task) {
-            return uploadThreads.get(task.index() % uploadThreads.size());
+        public Executor getUploadThread(int shard) {
+            return uploadThreads.get(shard % uploadThreads.size());
         }
 
         @Override
@@ -494,11 +493,6 @@ public final class Worker implements AutoCloseable {
             } else {
                 environment.sendMessage(slot.address(), envelope);
             }
-        }
-
-        @Override
-        public void runInOtherTasks(TaskId task, Runnable action) {
-            taskThreads.runInOtherTasks(task, action);
         }
 
         @Override

@@ -104,7 +104,7 @@ class HoldProtocolTest {
     }
 
     private static DataflowEntry createDataflow(int id, String table, Position... committedPositions) {
-        var slot = new Generation.TaskSlot("worker", 1, "worker", 0);
+        var slot = new Generation.TaskSlot("worker", 1, "worker", 1);
         var recovery = new Generation.Recovery(
                 1,
                 Checkpoint.createInitial(Position.atTime(0), List.of()),

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest extends MembershipFixture {
-    private static final Generation.TaskSlot SLOT_OF_A = new Generation.TaskSlot("a", 1, "a", 0);
+    private static final Generation.TaskSlot SLOT_OF_A = new Generation.TaskSlot("a", 1, "a", 1);
 
     @Test
     void awaitsAnUnknownWorkerOnlyAtTheStartOfATerm() {

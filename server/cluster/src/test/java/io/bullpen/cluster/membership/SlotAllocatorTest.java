@@ -10,11 +10,11 @@ import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.catalog.StreamTiming;
 import io.bullpen.catalog.TaskDemand;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Every worker has two threads. */
@@ -88,9 +88,20 @@ class SlotAllocatorTest {
         List<String> firstWorkerIds = startDataflow(1, /* primary= */ true);
 
         assertThat(firstWorkerIds).hasSize(40);
-        assertThat(createAllocator(2).chooseRestartSlots())
+        assertThat(listWorkersByShard(createAllocator(2).chooseRestartSlots()))
                 .hasSize(40)
-                .noneMatch(slot -> firstWorkerIds.contains(slot.workerId()));
+                .doesNotContainAnyElementsOf(firstWorkerIds);
+    }
+
+    @Test
+    void givesTwoDataflowsDifferentThreadsOfOneWorker() {
+        workerIds = List.of("a", "b");
+        createTable(3, 1);
+        assertThat(startDataflow(1, /* primary= */ true)).containsExactly("a", "a", "b");
+
+        createTable(1, 1);
+        assertThat(startDataflow(2, /* primary= */ true)).containsExactly("b");
+        assertThat(createAllocator(2).isWellPlaced(getGeneration(2))).isTrue();
     }
 
     private void createTable(Integer parallelism, Integer replicaCount) {
@@ -106,7 +117,7 @@ class SlotAllocatorTest {
         var activation = new DataflowChange.ActivateGeneration(
                 toChanges(slots), getGeneration(id).recovery());
         catalog = catalog.apply(List.of(activation.forDataflow(id)));
-        return slots.stream().map(Generation.TaskSlot::workerId).toList();
+        return listWorkersByShard(slots);
     }
 
     private List<String> addStandby(int id) {
@@ -115,7 +126,14 @@ class SlotAllocatorTest {
         var addition = new DataflowChange.AddStandby(
                 toChanges(slots), getGeneration(id).recovery().checkpoint());
         catalog = catalog.apply(List.of(addition.forDataflow(id)));
-        return slots.stream().map(Generation.TaskSlot::workerId).toList();
+        return listWorkersByShard(slots);
+    }
+
+    private static List<String> listWorkersByShard(List<Generation.TaskSlot> slots) {
+        assertThat(slots).extracting(Generation.TaskSlot::workerId).doesNotHaveDuplicates();
+        return slots.stream()
+                .flatMap(slot -> Collections.nCopies(slot.shardCount(), slot.workerId()).stream())
+                .toList();
     }
 
     private SlotChanges toChanges(List<Generation.TaskSlot> slots) {
@@ -124,7 +142,7 @@ class SlotAllocatorTest {
 
     private SlotAllocator createAllocator(int id) {
         List<Generation.TaskSlot> usable = workerIds.stream()
-                .flatMap(worker -> Stream.of(0, 1).map(thread -> new Generation.TaskSlot(worker, 1, worker, thread)))
+                .map(worker -> new Generation.TaskSlot(worker, 1, worker, 2))
                 .toList();
         return new SlotAllocator(catalog, catalog.dataflows().get(id), usable);
     }

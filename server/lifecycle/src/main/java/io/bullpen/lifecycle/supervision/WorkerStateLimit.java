@@ -23,7 +23,8 @@ final class WorkerStateLimit {
         // A standby that does not fit its workers fails, and suspends no query.
         for (TaskStatus task : worker.listActiveTasks()) {
             stateBytes += task.metrics().getOrDefault(TaskMetric.STATE_BYTES, 0L);
-            threadLimitBytes = (double) task.metrics().getOrDefault(TaskMetric.STATE_LIMIT_BYTES, Long.MAX_VALUE);
+            threadLimitBytes = (double) task.metrics().getOrDefault(TaskMetric.STATE_LIMIT_BYTES, Long.MAX_VALUE)
+                    / task.getShardCount();
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));
         }
         long limitBytes = (long) (threadLimitBytes * worker.threadCount());

@@ -95,8 +95,8 @@ public enum Feature {
             case TAKEOVER -> streamTakeovers(catalog).findAny().isPresent();
             case RESCALING_TAKEOVER ->
                 streamTakeovers(catalog)
-                        .anyMatch(proposed -> proposed.tasks().size()
-                                != proposed.standbys().getFirst().tasks().size());
+                        .anyMatch(proposed -> proposed.countShards()
+                                != proposed.standbys().getFirst().countShards());
             case EXPIRED_SOURCE ->
                 catalog.listDataflows(SimulatedFeed.TOPIC).stream()
                         .flatMap(dataflow -> dataflow

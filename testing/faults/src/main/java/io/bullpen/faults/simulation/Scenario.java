@@ -149,7 +149,7 @@ public final class Scenario {
             cluster.startCoordinator("coordinator-" + index);
         }
         for (int index = random.nextInt(1, 5); index > 0; index--) {
-            cluster.startWorker("worker-" + index, random.nextInt(1, 3));
+            cluster.startWorker("worker-" + index, random.nextInt(1, 4));
         }
         feeds.forEach(feed -> feed.scheduleRecords(random.nextInt(40), 1000));
         simulator.runFor(2000);

@@ -96,7 +96,8 @@ final class StandbyFaults {
             simulator.runFor(1000);
         }
         if (streamStandbyTasks()
-                .anyMatch(task -> task.metrics().containsKey(TaskMetric.COMMITS) || task.lastCheckpoint() != null)) {
+                .anyMatch(task ->
+                        task.metrics().getOrDefault(TaskMetric.COMMITS, 0L) > 0 || task.lastCheckpoint() != null)) {
             throw new AssertionError("a standby has committed output or a checkpoint");
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -65,12 +66,23 @@ abstract class ClusterFixture {
     void startClusterWithoutQuery(String idleTimeout) {
         log.ensureTopic("events", 2);
         cluster.startCoordinator("coordinator");
-        cluster.startWorker("worker", 2);
+        startWorkers();
         simulator.runFor(2000);
         execute("""
                 CREATE TABLE events (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
                 WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'idle-timeout' = '%s')
                 """.formatted(idleTimeout));
+    }
+
+    void startWorkers() {
+        cluster.startWorker("worker", 2);
+    }
+
+    /** Counts the shards of the first dataflow that has tasks. */
+    int countAssignedShards() {
+        return getCatalog().listAssignedSlots().stream()
+                .mapToInt(Generation.TaskSlot::shardCount)
+                .sum();
     }
 
     void execute(String sql) {

@@ -177,7 +177,7 @@ class ForeignClusterTest extends ClusterFixture {
                 running.number(),
                 true,
                 running.tasks().stream()
-                        .map(slot -> new Generation.TaskSlot("other", 1, "other", slot.threadIndex()))
+                        .map(slot -> new Generation.TaskSlot("other", 1, "other", slot.shardCount()))
                         .toList(),
                 running.recovery());
         cluster.getProcess("coordinator").kill();

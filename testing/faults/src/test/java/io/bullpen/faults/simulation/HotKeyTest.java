@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HotKeyTest {
     private static final int RECORDS_PER_SECOND = 1500;
+    private static final List<String> OTHER_WORKERS =
+            IntStream.range(0, 7).mapToObj(index -> "other-" + index).toList();
 
     private final Simulator simulator = new Simulator(7);
     private SimulatedCluster cluster;
@@ -37,8 +39,9 @@ class HotKeyTest {
     void startCluster(@TempDir Path spillDirectory) {
         cluster = new SimulatedCluster(simulator, TaskSettings.forHeap(64 << 20, spillDirectory));
         cluster.startCoordinator("coordinator");
+        // With one thread each, the rows of a task are those of one shard.
         cluster.startWorker("worker-1", 1);
-        cluster.startWorker("worker-2", 7);
+        OTHER_WORKERS.forEach(worker -> cluster.startWorker(worker, 1));
         cluster.getLog().ensureTopic("events", 4);
         simulator.runFor(2000);
         simulator.awaitResult(cluster.executeStatement("""
@@ -61,7 +64,7 @@ class HotKeyTest {
             assertTasksAreBalanced(hotKey);
         }
 
-        cluster.getProcess("worker-2").kill();
+        OTHER_WORKERS.forEach(worker -> cluster.getProcess(worker).kill());
         runFeed("second", 6);
         assertThat(listSplitKeys()).isEmpty();
 
@@ -105,24 +108,30 @@ class HotKeyTest {
         runFeed("first", 8);
         runFeed("second", 4);
 
-        assertThat(readComputedRowCounts()).hasSize(24);
+        assertThat(getCatalog().dataflows().values())
+                .singleElement()
+                .matches(dataflow -> dataflow.generation().countShards() == 24);
         assertThat(listSplitKeys()).startsWith("second").doesNotContain("first");
     }
 
     @Test
     void defersAPlanChangeUntilLatencyHasSettledAfterAMissedTarget() {
-        cluster.getProcess("worker-2").delayCommits("bullpen.output", 2500);
+        delayCommits(2500);
         runFeed("first", 8);
         assertThat(listSplitKeys()).startsWith("first");
-        cluster.getProcess("worker-2").delayCommits("bullpen.output", 600);
+        delayCommits(600);
         runFeed("first", 3);
 
         runFeed("second", 4);
         assertThat(listSplitKeys()).startsWith("first");
 
-        cluster.getProcess("worker-2").delayCommits("bullpen.output", 0);
+        delayCommits(0);
         runFeed("second", 5);
         assertThat(listSplitKeys()).startsWith("second");
+    }
+
+    private void delayCommits(int delayMillis) {
+        OTHER_WORKERS.forEach(worker -> cluster.getProcess(worker).delayCommits("bullpen.output", delayMillis));
     }
 
     private void assertTasksAreBalanced(String hotKey) {

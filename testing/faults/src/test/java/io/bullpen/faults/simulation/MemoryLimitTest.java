@@ -111,7 +111,7 @@ class MemoryLimitTest extends ClusterFixture {
         cluster.startWorker("second", 2);
         runFeed(50_000);
 
-        assertThat(getCatalog().listAssignedSlots()).hasSize(4);
+        assertThat(countAssignedShards()).isEqualTo(4);
         List<String> queries = List.of("a", "b", "c", "d", "e", "f");
         queries.forEach(this::assertOutputIsCurrent);
         assertOutputEqualsReference();

@@ -2,9 +2,11 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,8 +117,11 @@ class OversizedInputTest extends ClusterFixture {
         return getCatalog().dataflows().values().stream()
                 .flatMap(dataflow -> dataflow.listCopies().stream())
                 .flatMap(copy -> copy.tasks().stream())
-                .distinct()
-                .count();
+                .collect(Collectors.toMap(Generation.TaskSlot::workerId, Generation.TaskSlot::shardCount, Math::max))
+                .values()
+                .stream()
+                .mapToInt(count -> count)
+                .sum();
     }
 
     private void advanceWatermark() {

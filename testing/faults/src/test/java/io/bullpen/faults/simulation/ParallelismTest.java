@@ -17,7 +17,7 @@ class ParallelismTest extends ClusterFixture {
     }
 
     @BeforeEach
-    void startWorkers() {
+    void startTwelveWorkers() {
         IntStream.range(0, 11).forEach(index -> cluster.startWorker("worker-" + index, 2));
         startClusterWithoutQuery("off");
         execute("ALTER TABLE events SET ('replicas' = '1')");
@@ -27,15 +27,15 @@ class ParallelismTest extends ClusterFixture {
 
     @Test
     void aNumberOverridesTheAutomaticTaskCount() {
-        assertThat(getCatalog().listAssignedSlots()).hasSize(8);
+        assertThat(countAssignedShards()).isEqualTo(8);
 
         execute("ALTER TABLE events SET ('parallelism' = '21')");
         runFeed(8000);
-        assertThat(getCatalog().listAssignedSlots()).hasSize(21);
+        assertThat(countAssignedShards()).isEqualTo(21);
 
         execute("ALTER TABLE events SET ('parallelism' = 'auto')");
         runFeed(8000);
-        assertThat(getCatalog().listAssignedSlots()).hasSize(8);
+        assertThat(countAssignedShards()).isEqualTo(8);
         assertOutputEqualsReference();
     }
 
@@ -43,14 +43,14 @@ class ParallelismTest extends ClusterFixture {
     void growingStateGetsMoreTasksWhichANewLeaderKeeps() {
         IntStream.range(0, 6000).forEach(index -> appendEvent(index % 2, "k".repeat(1000) + index, 0));
         runFeed(15_000);
-        int taskCount = getCatalog().listAssignedSlots().size();
-        assertThat(taskCount).isGreaterThan(8);
+        int shardCount = countAssignedShards();
+        assertThat(shardCount).isGreaterThan(8);
 
         cluster.getProcess("coordinator").kill();
         cluster.restartNode("coordinator");
         runFeed(15_000);
 
-        assertThat(getCatalog().listAssignedSlots()).hasSize(taskCount);
+        assertThat(countAssignedShards()).isEqualTo(shardCount);
         assertOutputEqualsReference();
     }
 
@@ -88,7 +88,10 @@ class ParallelismTest extends ClusterFixture {
         String writerId = Namespace.DEFAULT.getOutputWriterId(
                 getDataflow("delayed").id(),
                 1,
-                getProgress("delayed").entry().query().getWriterTask(0, 8));
+                getDataflow("delayed")
+                        .generation()
+                        .createShardMap()
+                        .getTask(getProgress("delayed").entry().query().getWriterShard(0, 8)));
         cluster.listNodes().forEach(node -> cluster.getProcess(node).delayCommits(writerId, 10_000));
 
         runFeed(8000);

@@ -769,10 +769,13 @@ class QueryFailureTest extends ClusterFixture {
         runFeed(5000);
     }
 
+    /** Adds a second worker, whose writer commits marker rows while those of the first are delayed. */
     private void commitInOneWriter() {
-        String slowWriter =
-                Namespace.DEFAULT.getOutputWriterId(getProgress("sums").entry().dataflowId(), 1, 1);
-        cluster.getProcess("worker").delayCommits(slowWriter, 3000);
+        cluster.startWorker("second", 1);
+        while (getProgress("sums").progress().tasks().size() < 2) {
+            runFeed(1000);
+        }
+        cluster.getProcess("worker").delayCommits("bullpen.output", 3000);
         runFeed(1000);
         IntStream.range(0, MARKER_COUNT).forEach(index -> appendEvent(0, "marker" + index, 0));
         while (countMarkerRows() == 0) {

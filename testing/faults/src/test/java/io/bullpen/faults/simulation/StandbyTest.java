@@ -290,7 +290,7 @@ class StandbyTest extends ClusterFixture {
         execute("ALTER TABLE events SET ('parallelism' = '3')");
 
         assertThat(measureLongestGapMillis(15_000)).isLessThanOrEqualTo(1000);
-        assertThat(getGeneration().tasks()).hasSize(3);
+        assertThat(getGeneration().countShards()).isEqualTo(3);
         assertOutputEqualsReference();
     }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageFaultTest extends ClusterFixture {
+    private static final List<String> WORKERS = List.of("worker", "second");
     private static final int DATAFLOW_ID = 2;
     private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
     private static final LogPartition POSITIONS = Namespace.DEFAULT.getPositionPartition(DATAFLOW_ID);
@@ -56,6 +57,12 @@ class StorageFaultTest extends ClusterFixture {
         }
     }
 
+    /** Each task stores its own read positions, so there are two. */
+    @Override
+    void startWorkers() {
+        WORKERS.forEach(worker -> cluster.startWorker(worker, 1));
+    }
+
     @BeforeEach
     void runUntilCheckpointed() {
         startCluster("off");
@@ -64,7 +71,7 @@ class StorageFaultTest extends ClusterFixture {
 
     @Test
     void failsWhenRetentionHasRemovedANeededOffset() {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         runFeed(1000);
         simulator.awaitResult(client.deleteRecords(new LogPartition("events", 1), 55));
 
@@ -73,7 +80,7 @@ class StorageFaultTest extends ClusterFixture {
 
     @Test
     void failsWhenTheSourceTopicIsRecreated() {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         log.deleteTopic("events");
         log.ensureTopic("events", 2);
         runFeed(10_000);
@@ -90,7 +97,7 @@ class StorageFaultTest extends ClusterFixture {
         // Offset 49 makes the 47th row of each partition final, so its commit stores the writer's read position 50.
         assertThat(simulator.runUntil(() -> countRecords("bullpen.results.totals") == 2 * 47, 1000))
                 .isTrue();
-        cluster.getProcess("worker").kill();
+        killWorkers();
         log.truncateRecords(partition, offset);
         runFeed(10_000);
         assertRecoveryFails("source records are no longer available", partition.toString());
@@ -102,7 +109,7 @@ class StorageFaultTest extends ClusterFixture {
         execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
         runFeed(3000);
         LogPartition partition = new LogPartition("events", 1 - findWriterTask());
-        cluster.getProcess("worker").kill();
+        killWorkers();
         log.truncateRecords(partition, 65);
         appendEvent(partition.index(), 1500);
         runFeed(1000);
@@ -116,10 +123,10 @@ class StorageFaultTest extends ClusterFixture {
         execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
         runFeed(3000);
         LogPartition partition = new LogPartition("events", 1 - findWriterTask());
-        cluster.getProcess("worker").kill();
+        killWorkers();
         log.truncateRecords(partition, 65);
         if (workerRuns) {
-            cluster.restartNode("worker");
+            WORKERS.forEach(cluster::restartNode);
         }
         simulator.runFor(10_000);
         execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:15'");
@@ -129,13 +136,13 @@ class StorageFaultTest extends ClusterFixture {
 
     @Test
     void continuesWhenOnlyUnreadRecordsAreTruncated() {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         runFeed(1000);
         log.truncateRecords(new LogPartition("events", 1), 50);
-        cluster.restartNode("worker");
+        WORKERS.forEach(cluster::restartNode);
         runFeed(5000);
-        cluster.getProcess("worker").kill();
-        cluster.restartNode("worker");
+        killWorkers();
+        WORKERS.forEach(cluster::restartNode);
         runFeed(5000);
 
         assertThat(getProgress("totals").formatState()).isEqualTo("running");
@@ -166,7 +173,7 @@ class StorageFaultTest extends ClusterFixture {
     void failsAtTheNextRecoveryWhenPositionsAreLostWhileItRuns() {
         log.expireRecords(POSITIONS.topic());
         runFeed(80_000);
-        cluster.getProcess("worker").kill();
+        killWorkers();
 
         assertRecoveryFails(POSITIONS.topic(), "has lost its records");
     }
@@ -185,7 +192,7 @@ class StorageFaultTest extends ClusterFixture {
 
     @Test
     void failsWhenTheCheckpointTopicIsDeleted() {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         log.deleteTopic(CHECKPOINT_TOPIC);
 
         assertRecoveryFails("state file", CHECKPOINT_TOPIC);
@@ -194,7 +201,7 @@ class StorageFaultTest extends ClusterFixture {
     @ParameterizedTest
     @EnumSource
     void refusesAnUnreadablePosition(Damage damage) {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         damage.appendRecord(log, POSITIONS, DATAFLOW_ID + "/0");
 
         assertRecoveryFails("position record", damage.expectedText);
@@ -203,7 +210,7 @@ class StorageFaultTest extends ClusterFixture {
     @ParameterizedTest
     @EnumSource
     void refusesAnUnreadableCheckpoint(Damage damage) {
-        cluster.getProcess("worker").kill();
+        killWorkers();
         simulator.runFor(500);
         int unusedPartition = CheckpointStore.PARTITION_COUNT - 1;
         damage.appendRecord(log, new LogPartition(CHECKPOINT_TOPIC, unusedPartition), "file");
@@ -248,10 +255,10 @@ class StorageFaultTest extends ClusterFixture {
     void prefersAPositionToALaterCopyOfAnOlderOne() {
         PositionSnapshot outdated = simulator.awaitResult(PositionSnapshot.readSnapshot(client, POSITIONS));
         runFeed(2000);
-        cluster.getProcess("worker").kill();
+        killWorkers();
         simulator.awaitResult(client.openWriter("test")
                 .thenCompose(writer -> writer.commit(List.of(outdated.encodeCopies(Set.of())))));
-        cluster.restartNode("worker");
+        WORKERS.forEach(cluster::restartNode);
         runFeed(10_000);
 
         assertOutputEqualsReference();
@@ -270,17 +277,21 @@ class StorageFaultTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
+    private void killWorkers() {
+        WORKERS.forEach(worker -> cluster.getProcess(worker).kill());
+    }
+
     private int findWriterTask() {
         List<OffsetRange> outputs = log.listOffsets("bullpen.results.totals");
         int usedOutput = outputs.indexOf(Collections.max(outputs, Comparator.comparingLong(OffsetRange::end)));
-        return getProgress("totals").entry().query().getWriterTask(usedOutput, 2);
+        return getProgress("totals").entry().query().getWriterShard(usedOutput, 2);
     }
 
     /** Expects that the query commits nothing more, reports the cause, and can be dropped. */
     private void assertRecoveryFails(String... expectedTexts) {
         simulator.runFor(500);
         int rowCount = countRecords("bullpen.results.totals");
-        cluster.restartNode("worker");
+        WORKERS.forEach(cluster::restartNode);
         runFeed(10_000);
 
         assertThat(getProgress("totals").formatState()).isEqualTo("failed");

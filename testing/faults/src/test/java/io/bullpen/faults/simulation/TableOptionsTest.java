@@ -53,13 +53,13 @@ class TableOptionsTest extends ClusterFixture {
 
         assertThat(CatalogLookup.getDataflow(getCatalog(), getProgress("totals").entry())
                         .listCopies())
-                .anyMatch(copy -> copy.tasks().size() == 3);
+                .anyMatch(copy -> copy.countShards() == 3);
         assertThat(getCheckpointNanos()).isGreaterThan(checkpointNanos + 9_000_000_000L);
 
         // The new tasks take over after they have kept up for 2 s as a standby.
         runFeed(1000);
 
-        assertThat(getCatalog().listAssignedSlots()).hasSize(3);
+        assertThat(countAssignedShards()).isEqualTo(3);
         assertOutputEqualsReference();
     }
 

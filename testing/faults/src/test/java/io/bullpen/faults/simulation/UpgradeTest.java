@@ -255,7 +255,9 @@ class UpgradeTest extends ClusterFixture {
 
     private static void assertContained(JsonNode expected, JsonNode actual, String path) {
         if (expected.isObject()) {
-            expected.properties()
+            // Any thread of a worker's pool runs a task's work, so the thread of a slot has no meaning.
+            expected.properties().stream()
+                    .filter(field -> !field.getKey().equals("threadIndex"))
                     .forEach(field -> assertContained(
                             field.getValue(), actual.path(field.getKey()), path + "/" + field.getKey()));
         } else if (expected.isArray()) {

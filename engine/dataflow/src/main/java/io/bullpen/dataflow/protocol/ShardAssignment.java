@@ -1,0 +1,23 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
+import java.util.Objects;
+
+/** One shard of task {@code id}. The generation of {@code dataflow} is that task's own, also for a standby. */
+public record ShardAssignment(TaskId id, DataflowEntry dataflow, int shard) {
+    public Generation getGeneration() {
+        return Objects.requireNonNull(dataflow.generation());
+    }
+
+    /** Returns the number of shards in all tasks. */
+    public int getShardCount() {
+        return getGeneration().countShards();
+    }
+
+    /** Returns the checkpoint from which the generation starts. */
+    public Checkpoint getCheckpoint() {
+        return getGeneration().recovery().checkpoint();
+    }
+}
