@@ -24,7 +24,7 @@ class QueryErrorTest {
             SELECT i a ^c FROM events | 42601 | a comma
             SELECT i FROM events WHERE^ | 42601 | end of input
             SELECT (i ^FROM events | 42601 | ")"
-            SELECT i ^# 2 FROM events | 42601 | remove this character
+            SELECT i ^@ 2 FROM events | 42601 | remove this character
             SELECT i FROM ^event | 42P01 | SHOW TABLES
             SELECT i::BIGINT + ^x FROM events | 42703 | events.b, events.i
             SELECT ^symbol FROM trades t JOIN symbols s ON t.symbol = s.symbol | 42702 | t.symbol, s.symbol
@@ -100,9 +100,7 @@ class QueryErrorTest {
                 "SELECT i" + " + i".repeat(100_000) + " FROM events",
                 "SELECT " + "NOT ".repeat(9_000) + "b FROM events",
                 "SELECT i" + "::INT".repeat(3_000) + " FROM events",
-                "SELECT " + "NULLIF(".repeat(60) + "i" + ", 0)".repeat(60) + " FROM events",
-                "SELECT " + "CASE ".repeat(60) + "i" + " WHEN 1 THEN 2 WHEN 2 THEN 3 END".repeat(60) + " FROM events",
-                "SELECT i + i AS i FROM (".repeat(60) + "SELECT i FROM events" + ")".repeat(60),
+                "SELECT i IN (" + "i, ".repeat(40_000) + "i) FROM events",
                 "SELECT i FROM events" + " JOIN pairs USING (i, s)".repeat(300));
         for (String query : queries) {
             assertThatThrownBy(() -> TestQueries.translateQuery(query))
@@ -111,6 +109,19 @@ class QueryErrorTest {
                             error -> assertThat(error.getState())
                                     .as(error.getMessage())
                                     .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+        }
+    }
+
+    @Test
+    void bindsRepeatedOperandsToASmallPlan() {
+        List<String> queries = List.of(
+                "SELECT " + "NULLIF(".repeat(60) + "i" + ", 0)".repeat(60) + " FROM events",
+                "SELECT " + "CASE ".repeat(60) + "i" + " WHEN 1 THEN 2 WHEN 2 THEN 3 END".repeat(60) + " FROM events",
+                "SELECT i + i AS i FROM (".repeat(60) + "SELECT i FROM events" + ")".repeat(60));
+        for (String query : queries) {
+            assertThat(TestQueries.translateQuery(query).root().columns().toString())
+                    .contains("APPLY")
+                    .hasSizeLessThan(1 << 20);
         }
     }
 

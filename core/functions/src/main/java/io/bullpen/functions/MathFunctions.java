@@ -15,6 +15,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
+import org.hipparchus.special.Erf;
 
 /** Functions of numbers. The transcendental ones are those of {@link StrictMath}, which every platform computes alike. */
 public final class MathFunctions {
@@ -54,6 +55,12 @@ public final class MathFunctions {
     public static final FunctionDefinition EXP = defineDoubleFunction("EXP", StrictMath::exp);
     public static final FunctionDefinition LN = defineDoubleFunction("LN", StrictMath::log);
     public static final FunctionDefinition LOG10 = defineDoubleFunction("LOG10", StrictMath::log10);
+    public static final FunctionDefinition TANH = defineDoubleFunction("TANH", StrictMath::tanh);
+
+    /** Hipparchus computes with Java arithmetic alone, whereas other libraries call {@link Math#exp}, which differs by platform. */
+    public static final FunctionDefinition ERF = defineDoubleFunction("ERF", Erf::erf);
+
+    public static final FunctionDefinition ERFC = defineDoubleFunction("ERFC", Erf::erfc);
 
     /** Takes a base and a number. The result is an integer for each power of the base, and on the correct side of it otherwise. */
     public static final FunctionDefinition LOG =

@@ -35,6 +35,7 @@ class CookbookTest {
     /** 09:00 in New York, in summer. */
     private static final LocalDateTime START = LocalDateTime.parse("2026-07-01T13:00:00");
 
+    private static final int CALL_COUNT = 60;
     private static final int OPEN_MINUTE = 30;
     private static final int FILLED_MINUTES = 120;
 
@@ -64,7 +65,7 @@ class CookbookTest {
                 "test",
                 "../../workloads/quotes/schema.sql",
                 Files.writeString(directory.resolve("cookbook.sql"), sql).toString()));
-        List.of("trades", "quotes", "cancels")
+        List.of("trades", "quotes", "cancels", "calls")
                 .forEach(name -> arguments.add("--input=" + name + "=" + directory.resolve(name)));
         Pattern.compile("CREATE QUERY (\\w+)")
                 .matcher(sql)
@@ -81,6 +82,12 @@ class CookbookTest {
                 trade -> !Double.isNaN(findMidpoint(trade)),
                 window -> averageByQuantity(window, trade -> 20_000 * Math.abs(trade.price / findMidpoint(trade) - 1)));
         assertRows("effective_spread");
+    }
+
+    @Test
+    void recoversTheVolatilityOfEachCall() throws IOException {
+        IntStream.range(0, CALL_COUNT).forEach(id -> expectRow(Integer.toString(id), computeVolatility(id)));
+        assertRows("implied_volatility");
     }
 
     @Test
@@ -241,6 +248,34 @@ class CookbookTest {
         Files.writeString(directory.resolve("trades"), tradeText);
         Files.writeString(directory.resolve("quotes"), quoteText);
         Files.writeString(directory.resolve("cancels"), cancelText);
+        writeCalls(random);
+    }
+
+    private static void writeCalls(Random random) throws IOException {
+        var text = new StringBuilder("id,price,spot,strike,rate,expiry,quote_time\n");
+        for (int id = 0; id < CALL_COUNT; id++) {
+            int dayCount = random.nextInt(60, 700);
+            double strike = random.nextInt(85, 116);
+            double discounted = strike * Math.exp(-0.05 * dayCount / 365);
+            double deviation = computeVolatility(id) * Math.sqrt(dayCount / 365.0);
+            double upper = Math.log(100 / discounted) / deviation + deviation / 2;
+            double price = 100 * integrateNormal(upper) - discounted * integrateNormal(upper - deviation);
+            text.append("%d,%s,100,%s,0.05,%s,%s\n"
+                    .formatted(id, price, strike, START.toLocalDate().plusDays(dayCount), formatTime(id)));
+        }
+        Files.writeString(directory.resolve("calls"), text);
+    }
+
+    private static double computeVolatility(int callId) {
+        return 0.15 + 0.01 * callId;
+    }
+
+    private static double integrateNormal(double limit) {
+        int stepCount = 20_000;
+        double sum = IntStream.range(0, stepCount)
+                .mapToDouble(step -> Math.exp(-Math.pow(limit * (step + 0.5) / stepCount, 2) / 2))
+                .sum();
+        return 0.5 + sum * limit / stepCount / Math.sqrt(2 * Math.PI);
     }
 
     private static List<Trade> listTrades(String symbol, int startMinute, int endMinute) {

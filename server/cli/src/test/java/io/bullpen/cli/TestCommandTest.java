@@ -193,6 +193,59 @@ class TestCommandTest {
         assertThat(runTest(filtered, trades, "--expected", rows).output()).containsOnlyOnce("missing:");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            size & 6 | 9 # 1;                          12
+            1 << size + 1;                             64
+            size & 4 = 4 AND (size >> 1) & ~2 = 0;     true
+            -size >> 1;                                -3
+            size << 31;                                -2147483648
+            size::bigint << 31;                        10737418240
+            BITXOR(size, BITNOT(0));                   -6
+            CAST(ts AS DATE) - DATE '2126-12-31';      8
+            ROUND(ERF(size / 10E0), 12);               0.520499877813
+            """)
+    void computesBitsAndDateDifferences(String expression, String expected) throws IOException {
+        assertValue("SELECT %s AS v FROM trades WHERE size = 5".formatted(expression), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"~size + 1, ambiguous", "2 * ~size, ambiguous", "price & 1, BITAND", "size < < 1, syntax error"})
+    void refusesInvalidBitOperations(String expression, String message) throws IOException {
+        runTest(writeFile("invalid.sql", "CREATE QUERY v AS SELECT %s FROM trades".formatted(expression))
+                        .toString())
+                .assertFailure(message);
+    }
+
+    /** Inlined, the last column would have 3^30 terms. The trade of size 0 fails in the first step, which no result reads. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT IF(size = 0, 0, v) AS v FROM s30 WHERE size = 5 OR size = 0 AND price < 0",
+                "SELECT MAX(v) OVER (PARTITION BY size ORDER BY ts ROWS 1 PRECEDING) AS v FROM s30 WHERE size = 5",
+                "SELECT v + COUNT(*) - 1 AS v FROM TUMBLE(TABLE fives, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY v, window_start, window_end"
+            })
+    void iteratesThroughCommonTableExpressions(String select) throws IOException {
+        var query = new StringBuilder("WITH s0 AS (SELECT size, price, ts, 10 / size AS v FROM trades)");
+        int expected = 2;
+        for (int step = 1; step <= 30; step++) {
+            query.append(", s%d AS (SELECT size, price, ts, (v * v + v + size) %% 1009 AS v FROM s%d)"
+                    .formatted(step, step - 1));
+            expected = (expected * expected + expected + 5) % 1009;
+        }
+
+        assertValue(query + ", fives AS (SELECT * FROM s30 WHERE size = 5) " + select, Integer.toString(expected));
+    }
+
+    private void assertValue(String select, String expected) throws IOException {
+        runTest(
+                        writeFile("value.sql", "CREATE QUERY computed AS " + select)
+                                .toString(),
+                        "--input=trades=" + writeFile("trades.csv", TRADES),
+                        "--expected=computed=" + writeFile("value.csv", "v\n" + expected + "\n"))
+                .assertSuccess();
+    }
+
     private CommandResult compareTotals(String trades, String expectedTotals) throws IOException {
         return runTest(
                 "--input=trades=" + writeFile("trades.csv", trades),

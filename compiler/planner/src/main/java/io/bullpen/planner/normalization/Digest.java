@@ -10,6 +10,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.SortKey;
@@ -76,6 +77,7 @@ public final class Digest {
             case SqlType type -> target.writeString(encodeType(type));
             case ColumnReference column -> writeParts(target, "column", column.name(), column.type());
             case Literal literal -> writeParts(target, "literal", toList(literal.text()), literal.type());
+            case Lambda lambda -> writeParts(target, "lambda", lambda.body());
             case Call call -> writeParts(target, call.function(), call.arguments(), call.type());
             case AggregateCall call -> writeParts(target, call.function(), call.listArguments(), call.type());
             case OverCall call

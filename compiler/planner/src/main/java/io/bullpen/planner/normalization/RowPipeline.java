@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
@@ -39,6 +40,7 @@ public record RowPipeline(List<PhysicalOperator> fixed, List<LookupJoin> joins, 
     /** Returns true if the values of {@code known} determine the value of {@code expression}. */
     public static boolean isDetermined(Expression expression, Collection<Expression> known) {
         return expression instanceof Literal
+                || expression instanceof Lambda
                 || known.contains(expression)
                 || (expression instanceof Call call
                         && call.arguments().stream().allMatch(argument -> isDetermined(argument, known)));

@@ -23,6 +23,16 @@ final class Arithmetic {
         if (left.type().kind() == TypeKind.INTERVAL && isCommutative) {
             return applyInterval(function, right, Literals.requireIntervalNanos(left, "the interval"));
         }
+        if (left.type().isDate()
+                && function == ScalarFunction.SUBTRACT
+                && !right.type().isInteger()) {
+            Expression start = Coercions.adaptLiteral(right, SqlType.DATE);
+            if (start.type().isDate()) {
+                return Coercions.castExplicitly(
+                        LibraryCalls.buildCall(ScalarFunction.TIMESTAMP_DIFF, Literals.ofString("DAY"), start, left),
+                        SqlType.INT);
+            }
+        }
         if (left.type().kind() == TypeKind.TIMESTAMP) {
             throw new QueryException(
                     SqlState.DATATYPE_MISMATCH,

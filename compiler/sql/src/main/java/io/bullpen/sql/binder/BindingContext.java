@@ -10,8 +10,8 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.expression.ScalarFunction;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlJoin;
@@ -190,23 +191,31 @@ final class BindingContext {
 
     /** Returns false only if {@code expression} can never be NULL. */
     boolean isNullable(Expression expression) {
-        return switch (expression) {
-            case ColumnReference column -> nullabilityByColumn.getOrDefault(column.name(), true);
-            case Literal literal -> literal.text() == null;
-            case Call call -> isNullable(call.function(), call.arguments());
-        };
+        return isNullable(expression, column -> nullabilityByColumn.getOrDefault(column.name(), true));
     }
 
-    private boolean isNullable(ScalarFunction function, List<Expression> arguments) {
-        return switch (function) {
+    private static boolean isNullable(Expression expression, Predicate<ColumnReference> isColumnNullable) {
+        if (!(expression instanceof Call call)) {
+            return expression instanceof ColumnReference column
+                    ? isColumnNullable.test(column)
+                    : expression instanceof Literal literal && literal.text() == null;
+        }
+        List<Expression> arguments = call.arguments();
+        Predicate<Expression> isOperandNullable = operand -> isNullable(operand, isColumnNullable);
+        return switch (call.function()) {
             case IS_NULL -> false;
             case TRY_CAST -> true;
-            case COALESCE -> arguments.stream().allMatch(this::isNullable);
+            case COALESCE -> arguments.stream().allMatch(isOperandNullable);
             case CASE ->
                 IntStream.range(0, arguments.size())
                         .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
-                        .anyMatch(index -> isNullable(arguments.get(index)));
-            default -> arguments.stream().anyMatch(this::isNullable);
+                        .anyMatch(index -> isOperandNullable.test(arguments.get(index)));
+            case APPLY -> {
+                Set<ColumnReference> nullable = Expressions.collectColumns(Lambda.getBody(call));
+                nullable.removeIf(parameter -> !isOperandNullable.test(Lambda.getArgument(call, parameter)));
+                yield isNullable(Lambda.getBody(call), nullable::contains);
+            }
+            default -> arguments.stream().anyMatch(isOperandNullable);
         };
     }
 }

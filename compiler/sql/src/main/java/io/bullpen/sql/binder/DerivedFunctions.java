@@ -42,6 +42,10 @@ final class DerivedFunctions {
                         arguments.requireCount(0);
                         yield Literal.of(Math.PI, SqlType.DOUBLE);
                     }
+                    case "BITNOT" ->
+                        callFunction("BITXOR", arguments.requireCount(1).getInteger(0), Literals.ofInt(-1));
+                    case "NORMAL_CDF" ->
+                        buildNormalDistribution(arguments.requireCount(1).getDouble(0));
                     case "LOG" -> buildLogarithm(arguments.requireCount(1, 2));
                     case "FROM_UTC_TIMESTAMP" ->
                         LibraryCalls.buildCall(
@@ -85,6 +89,13 @@ final class DerivedFunctions {
                     case "DATE_FORMAT" -> buildDateFormat(arguments.requireCount(2));
                     default -> null;
                 });
+    }
+
+    private static Expression buildNormalDistribution(Expression value) {
+        Expression scaled = Arithmetic.buildBinary(
+                ScalarFunction.MULTIPLY, "*", value, Literal.of(-Math.sqrt(0.5), SqlType.DOUBLE));
+        return Arithmetic.buildBinary(
+                ScalarFunction.MULTIPLY, "*", callFunction("ERFC", scaled), Literal.of(0.5, SqlType.DOUBLE));
     }
 
     private static Expression buildLogarithm(Arguments arguments) {

@@ -87,7 +87,14 @@ final class DialectRewriter {
                     }
                     appendOperand(SqlScript.quoteString(token.value()), token);
                 }
-                case SYMBOL -> normalizeSymbol(previous, token);
+                case SYMBOL -> {
+                    String bitOperator = BitOperators.tryRewrite(token, cursor, followsOperand());
+                    if (bitOperator == null) {
+                        normalizeSymbol(previous, token);
+                    } else {
+                        lines.add(new Line(bitOperator, token));
+                    }
+                }
                 case NUMBER -> {
                     requireLimit(token, token.value().length(), MAX_NUMBER_LENGTH, "digits in a number; round it");
                     appendOperand(token.value(), token);
@@ -191,6 +198,9 @@ final class DialectRewriter {
 
     /** Appends a symbol or a keyword. */
     private void normalizeSymbol(Token previous, Token token) {
+        if (followsOperand() && operandStart > 0) {
+            BitOperators.refuseAmbiguity(lines.get(operandStart - 1).token(), token);
+        }
         if (token.matches("::")) {
             if (!followsOperand()) {
                 throw cursor.createSyntaxError(token, "expected an expression");

@@ -15,6 +15,7 @@ import io.bullpen.sql.lexer.TypeParser;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -40,6 +41,10 @@ final class ExpressionBinder {
     private final Function<SqlCall, Expression> aggregateBinder;
     private final Function<SqlCall, Expression> overBinder;
     private final Function<SqlIdentifier, @Nullable SqlNode> aliasResolver;
+
+    /** The parser repeats the nodes of {@code CASE x WHEN} for each branch, so nested ones would take exponential time. */
+    private final IdentityHashMap<SqlNode, Expression> expressionsByNode = new IdentityHashMap<>();
+
     private int depth;
 
     /** Creates a binder for a clause that allows neither aggregates nor OVER calls. */
@@ -91,17 +96,22 @@ final class ExpressionBinder {
         if (time != null) {
             return time;
         }
+        Expression known = expressionsByNode.get(node);
+        if (known != null) {
+            return known;
+        }
         return context.locateErrors(node, () -> {
             depth++;
             ExpressionLimits.requireDepth(depth);
             Expression expression = switch (node) {
                 case SqlIdentifier identifier -> bindName(identifier);
                 case SqlLiteral literal -> bindLiteral(literal);
-                case SqlCall call -> ExpressionLimits.requireWithinLimits(bindCall(call));
+                case SqlCall call -> RepeatedTerms.factorExpression(bindCall(call));
                 default ->
                     throw context.createError(node, SqlState.SYNTAX_ERROR, "syntax error; expected an expression");
             };
             depth--;
+            expressionsByNode.put(node, expression);
             return expression;
         });
     }
@@ -215,6 +225,11 @@ final class ExpressionBinder {
         }
         if (SqlNodes.getFunctionName(call).equals("TRY_CAST")) {
             return bindTryCast(call);
+        }
+        BitOperators.Operation operation = BitOperators.findOperation(call);
+        if (operation != null) {
+            return ScalarFunctions.buildCall(
+                    new Arguments(operation.function(), bindExpressions(operation.operands())));
         }
         boolean takesUnit = Set.of("TIMESTAMPADD", "TIMESTAMPDIFF").contains(SqlNodes.getFunctionName(call));
         List<Expression> operands = new ArrayList<>();

@@ -4,10 +4,10 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Lambda;
 
 /**
- * Bounds the size and depth of an expression tree. Inlining and forms such as BETWEEN repeat an operand, so short text
- * can describe an exponentially large tree.
+ * Bounds the size and depth of an expression tree. Definitions that use each other can describe a huge tree in short text.
  */
 final class ExpressionLimits {
     private static final int MAX_NODE_COUNT = 100_000;
@@ -15,9 +15,9 @@ final class ExpressionLimits {
 
     private ExpressionLimits() {}
 
-    static Expression requireWithinLimits(Expression expression) {
-        var _ = countNodes(expression, 1);
-        return expression;
+    /** Fails if {@code expression} exceeds a limit. */
+    static int countNodes(Expression expression) {
+        return countNodes(expression, 1);
     }
 
     static void requireDepth(int depth) {
@@ -31,7 +31,7 @@ final class ExpressionLimits {
 
     private static int countNodes(Expression expression, int depth) {
         requireDepth(depth);
-        int nodeCount = 1;
+        int nodeCount = expression instanceof Lambda lambda ? countNodes(lambda.body(), depth) : 1;
         if (expression instanceof Call call) {
             for (Expression argument : call.arguments()) {
                 nodeCount += countNodes(argument, depth + 1);

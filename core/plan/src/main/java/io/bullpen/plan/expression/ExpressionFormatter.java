@@ -21,6 +21,7 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
             case ColumnReference column -> columnLabels.apply(column);
             case Literal literal -> formatLiteral(literal);
             case Call call -> formatCall(call);
+            case Lambda lambda -> new ExpressionFormatter(ColumnReference::name).formatExpression(lambda.body());
         };
     }
 

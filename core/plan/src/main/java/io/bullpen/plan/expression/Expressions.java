@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Analysis and rewriting of expressions. */
 public final class Expressions {
@@ -73,7 +74,14 @@ public final class Expressions {
     /** Returns false only if {@code expression} never yields an error, given that {@code fallibleColumns} may hold one. */
     public static boolean canFail(Expression expression, Set<ColumnReference> fallibleColumns) {
         return switch (expression) {
-            case Literal _ -> false;
+            case Literal _, Lambda _ -> false;
+            case Call call
+            when call.function() == ScalarFunction.APPLY ->
+                canFail(
+                        Lambda.getBody(call),
+                        collectColumns(Lambda.getBody(call)).stream()
+                                .filter(parameter -> canFail(Lambda.getArgument(call, parameter), fallibleColumns))
+                                .collect(Collectors.toSet()));
             case ColumnReference column -> fallibleColumns.contains(column);
             case Call call ->
                 FailureAnalysis.canRaiseError(call)
@@ -93,7 +101,7 @@ public final class Expressions {
 
     private static void addColumns(Expression expression, Set<ColumnReference> columns) {
         switch (expression) {
-            case Literal _ -> {}
+            case Literal _, Lambda _ -> {}
             case ColumnReference column -> columns.add(column);
             case Call call -> call.arguments().forEach(argument -> addColumns(argument, columns));
         }

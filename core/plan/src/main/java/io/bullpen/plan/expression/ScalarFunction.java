@@ -1,6 +1,7 @@
 package io.bullpen.plan.expression;
 
 import io.bullpen.data.Stored;
+import io.bullpen.functions.BitFunctions;
 import io.bullpen.functions.FunctionDefinition;
 import io.bullpen.functions.MathFunctions;
 import io.bullpen.functions.RegexFunctions;
@@ -84,6 +85,9 @@ public enum ScalarFunction {
     /** Takes the arguments of {@link #LEAST}. */
     @Stored("GREATEST")
     GREATEST,
+    /** Takes a {@link Lambda} and the values of its parameters, which may be NULL or errors. Not strict. */
+    @Stored("APPLY")
+    APPLY,
 
     @Stored("ABS")
     ABS(MathFunctions.ABS),
@@ -107,6 +111,22 @@ public enum ScalarFunction {
     LOG(MathFunctions.LOG),
     @Stored("POWER")
     POWER(MathFunctions.POWER),
+    @Stored("TANH")
+    TANH(MathFunctions.TANH),
+    @Stored("ERF")
+    ERF(MathFunctions.ERF),
+    @Stored("ERFC")
+    ERFC(MathFunctions.ERFC),
+    @Stored("BITAND")
+    BITAND(BitFunctions.BITAND),
+    @Stored("BITOR")
+    BITOR(BitFunctions.BITOR),
+    @Stored("BITXOR")
+    BITXOR(BitFunctions.BITXOR),
+    @Stored("SHIFTLEFT")
+    SHIFTLEFT(BitFunctions.SHIFTLEFT),
+    @Stored("SHIFTRIGHT")
+    SHIFTRIGHT(BitFunctions.SHIFTRIGHT),
     @Stored("LIKE")
     LIKE(StringFunctions.LIKE),
     @Stored("CONCAT")

@@ -1,6 +1,7 @@
 package io.bullpen.plan.logical;
 
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.Table;
 import java.lang.reflect.RecordComponent;
@@ -44,7 +45,7 @@ final class PlanSignature {
 
     private void addValue(@Nullable Object value) {
         switch (value) {
-            case Literal _, Table _ -> tokens.add(value);
+            case Literal _, Lambda _, Table _ -> tokens.add(value);
             case String name
             when isGenerated(name) ->
                 tokens.add(new GeneratedName(numbersByName.computeIfAbsent(name, _ -> numbersByName.size())));

@@ -6,7 +6,9 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BufferPool;
@@ -252,6 +254,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private ColumnReader createReader(Expression expression, Supplier<Vector> resultBuffer) {
         return switch (expression) {
             case Literal literal -> new LiteralReader(this, literal);
+            case Lambda _ -> throw new IllegalArgumentException("a lambda has no value outside APPLY");
             case Expression _ when !equals(origin.getScope()) -> new SelectedColumn(origin, expression, resultBuffer);
             case ColumnReference column -> source.bind(column);
             case Call call -> createCallReader(call, resultBuffer);
@@ -262,6 +265,9 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         ColumnReference column = findOnlyStringColumn(call);
         if (column != null) {
             return new CachedStringExpression(this, bindDistinctStrings(column), call);
+        }
+        if (call.function() == ScalarFunction.APPLY) {
+            return new ApplicationReader(this, call, resultBuffer);
         }
         if (BranchReader.supportsCall(call)) {
             return new BranchReader(this, call, resultBuffer);

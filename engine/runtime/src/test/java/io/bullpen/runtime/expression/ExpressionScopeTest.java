@@ -9,6 +9,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.reference.expression.Evaluator;
@@ -51,13 +52,47 @@ class ExpressionScopeTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void evaluatesLikeTheReference(int seed) {
+        assertEvaluation(seed, /* applies= */ false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void evaluatesAnApplicationLikeItsExpansion(int seed) {
+        assertEvaluation(seed, /* applies= */ true);
+    }
+
+    /** Makes a parameter of each operand that is no literal. */
+    private static Expression toApplication(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return expression;
+        }
+        List<Expression> arguments = new ArrayList<>();
+        List<Expression> operands = new ArrayList<>();
+        for (Expression operand : call.arguments()) {
+            if (operand instanceof Literal) {
+                operands.add(operand);
+            } else {
+                arguments.add(toApplication(operand));
+                operands.add(Lambda.createParameter(arguments.size(), operand.type()));
+            }
+        }
+        arguments.addFirst(new Lambda(new Call(call.function(), operands, call.type())));
+        Call application = new Call(ScalarFunction.APPLY, arguments, call.type());
+        assertThat(Expressions.canFail(application)).isEqualTo(Expressions.canFail(call));
+        return application;
+    }
+
+    private void assertEvaluation(int seed, boolean applies) {
         Random random = new Random(seed);
         RandomExpressions generator = new RandomExpressions(random);
         List<Expression> expressions = Stream.generate(() -> generator.drawExpression(
                         random.nextInt(4) == 0 ? SqlType.BOOLEAN : generator.drawType(), random.nextInt(1, 4)))
                 .limit(200)
                 .toList();
-        List<ColumnReader> readers = expressions.stream().map(scope::bind).toList();
+        List<ColumnReader> readers = expressions.stream()
+                .map(expression -> applies ? toApplication(expression) : expression)
+                .map(scope::bind)
+                .toList();
         var evaluators = REFERENCE.bindExpressions(expressions);
         for (int batch = 0; batch < 60; batch++) {
             Object[][] rows = sendRandomBatch(random, generator);

@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
@@ -116,7 +117,7 @@ public final class TimeConditions {
 
     private boolean dependsOnTime(Expression expression, Set<String> timeColumns) {
         return switch (expression) {
-            case Literal _ -> false;
+            case Literal _, Lambda _ -> false;
             case ColumnReference column -> timeColumns.contains(column.name());
             case Call call ->
                 !isTimeInvariant(call, timeColumns)

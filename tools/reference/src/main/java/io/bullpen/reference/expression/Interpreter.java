@@ -5,7 +5,10 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.ScalarFunction;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,8 @@ public record Interpreter(List<String> columnNames) {
                 Object value = literal.toValue();
                 yield _ -> value;
             }
-            case Call call -> bindCall(call);
+            case Call call -> call.function() == ScalarFunction.APPLY ? bindApplication(call) : bindCall(call);
+            case Lambda _ -> throw new IllegalArgumentException("a lambda has no value outside APPLY");
         };
     }
 
@@ -43,6 +47,17 @@ public record Interpreter(List<String> columnNames) {
             throw new IllegalArgumentException("column \"%s\" is not among %s".formatted(name, columnNames));
         }
         return row -> row[index];
+    }
+
+    private Evaluator bindApplication(Call call) {
+        List<ColumnReference> parameters = List.copyOf(Expressions.collectColumns(Lambda.getBody(call)));
+        List<Evaluator> arguments = bindExpressions(parameters.stream()
+                .map(parameter -> Lambda.getArgument(call, parameter))
+                .toList());
+        Evaluator body = new Interpreter(
+                        parameters.stream().map(ColumnReference::name).toList())
+                .bindExpression(Lambda.getBody(call));
+        return row -> body.evaluateRow(Evaluator.evaluateAll(arguments, row));
     }
 
     private Evaluator bindCall(Call call) {

@@ -7,6 +7,7 @@ import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.hipparchus.special.Erf;
 
 /** The functions whose arguments are neither NULL nor errors. */
 final class StrictFunctions {
@@ -71,6 +73,14 @@ final class StrictFunctions {
             case EXP -> defineApproximate(StrictMath::exp);
             case LN -> defineApproximate(StrictMath::log);
             case LOG10 -> defineApproximate(StrictMath::log10);
+            case TANH -> defineApproximate(StrictMath::tanh);
+            case ERF -> defineApproximate(Erf::erf);
+            case ERFC -> defineApproximate(Erf::erfc);
+            case BITAND -> values -> (Long) values[0] & (Long) values[1];
+            case BITOR -> values -> (Long) values[0] | (Long) values[1];
+            case BITXOR -> values -> (Long) values[0] ^ (Long) values[1];
+            case SHIFTLEFT -> values -> shiftBits((Long) values[0], (Long) values[1], 1, type);
+            case SHIFTRIGHT -> values -> shiftBits((Long) values[0], (Long) values[1], -1, type);
             case LOG -> values -> computeLogarithm((Double) values[0], (Double) values[1]);
             case POWER -> values -> ExactNumbers.checkDouble(StrictMath.pow((Double) values[0], (Double) values[1]));
             case LIKE -> {
@@ -127,9 +137,18 @@ final class StrictFunctions {
                     return ExactNumbers.fitToType(
                             ExactNumbers.divideToScale(nanos, ExactNumbers.toExact(values[0]), type), type);
                 };
-            case AND, OR, IS_NULL, CASE, COALESCE, TRY_CAST ->
+            case AND, OR, IS_NULL, CASE, COALESCE, TRY_CAST, APPLY ->
                 throw new IllegalArgumentException(call.function() + " is not a strict function");
         };
+    }
+
+    private static Object shiftBits(long value, long count, int direction, SqlType type) {
+        boolean isInt = type.equals(SqlType.INT);
+        if (count < 0 || count >= (isInt ? Integer.SIZE : Long.SIZE)) {
+            return EvaluationError.INVALID_ARGUMENT;
+        }
+        BigInteger shifted = BigInteger.valueOf(value).shiftLeft(direction * (int) count);
+        return isInt ? (long) shifted.intValue() : shifted.longValue();
     }
 
     private static Function<Object[], Object> defineArithmetic(
