@@ -73,8 +73,6 @@ public interface StatefulOperator extends Operator {
 
     /** Selects the keys that belong to this task. */
     @FunctionalInterface
-    interface KeyFilter {
-        /** Returns the indexes of the selected rows of {@code keys}, which has one vector per key of the operator. */
-        int[] selectKeys(Vector[] keys, int keyCount);
-    }
+    @SuppressWarnings("SameNameButDifferent")
+    interface KeyFilter extends io.bullpen.runtime.KeyFilter {}
 }

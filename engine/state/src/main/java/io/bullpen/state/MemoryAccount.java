@@ -14,6 +14,8 @@ public final class MemoryAccount {
     private static final int POOL_DIVISOR = 8;
 
     private final ArrayPool arrayPool;
+    private final PageCache pageCache;
+    private final long pageShareBytes;
     private final long threadShareBytes;
     private final long limitBytes;
     private final AtomicLong publishedTotalBytes = new AtomicLong();
@@ -25,10 +27,26 @@ public final class MemoryAccount {
     /** The part of the limit that is taken by objects which no task has reserved. */
     private volatile long withheldBytes;
 
+    /** Creates an account with as much memory for pages as for the heap. */
     public MemoryAccount(long threadShareBytes, int threadCount) {
+        this(threadShareBytes, threadShareBytes, threadCount);
+    }
+
+    /** Each of {@code threadCount} threads adds {@code threadShareBytes} of the heap, and {@code pageShareBytes} for pages. */
+    public MemoryAccount(long threadShareBytes, long pageShareBytes, int threadCount) {
+        this.pageShareBytes = pageShareBytes;
+        pageCache = new PageCache(pageShareBytes * threadCount);
         this.threadShareBytes = threadShareBytes;
         limitBytes = threadShareBytes * threadCount;
         arrayPool = new ArrayPool(limitBytes / POOL_DIVISOR);
+    }
+
+    public PageCache getPageCache() {
+        return pageCache;
+    }
+
+    long getPageShareBytes() {
+        return pageShareBytes;
     }
 
     ArrayPool getArrayPool() {

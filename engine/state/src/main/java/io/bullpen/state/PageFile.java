@@ -3,26 +3,28 @@ package io.bullpen.state;
 import io.bullpen.data.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable file of a checkpoint, which is a concatenation of pages. A {@link LogFreezer} fills one for an upload, and a
- * {@link LogRestorer} lists the pages that are missing until it is loaded. Only the thread of its store calls it.
+ * An immutable file of a checkpoint, which is a concatenation of pages. A {@link StateFreezer} fills one for an upload, and a
+ * {@link StateRestorer} lists the pages that are missing until it is loaded. Any thread may call it.
  */
 public final class PageFile {
     private final StateStore store;
     private final int number;
     private final List<Extent> frozenPages = new ArrayList<>();
-    private final List<LogPage> restoredPages = new ArrayList<>();
-    private @Nullable Supplier<ByteSlice> source;
+    private final List<StatePage> restoredPages = new ArrayList<>();
+    private final AtomicInteger missingPageCount = new AtomicInteger();
+    private final AtomicLong referencedBytes = new AtomicLong();
+    private volatile @Nullable Supplier<ByteSlice> source;
+    private volatile boolean retired;
     private int frozenBytes;
-    private int missingPageCount;
-    private long referencedBytes;
-    private boolean retired;
 
     /** The first {@code length} bytes of {@code page}, which never change. */
-    private record Extent(LogPage page, int length) {}
+    private record Extent(StatePage page, int length) {}
 
     /** Where a checkpoint has the first {@code length} bytes of a page. */
     record Location(PageFile file, int offset, int length) {}
@@ -32,27 +34,30 @@ public final class PageFile {
         this.number = number;
     }
 
-    /** Returns the number by which the directories of this store's logs name the file. */
+    /** Returns the number by which the directories of this store's spaces name the file. */
     public int getNumber() {
         return number;
     }
 
     /** Returns the bytes of the pages that still exist, and that no later file has. */
     public long getReferencedBytes() {
-        return referencedBytes;
+        return referencedBytes.get();
     }
 
     /** Returns true until the contents of a new file have been taken or released. */
-    public boolean isFrozen() {
+    public synchronized boolean isFrozen() {
         return !frozenPages.isEmpty();
     }
 
     /** Returns the contents of a frozen file, and releases its pages. */
-    public ByteSlice takeBytes() {
+    public synchronized ByteSlice takeBytes() {
+        if (frozenPages.isEmpty()) {
+            throw new IllegalStateException("the pages of file %d have been released".formatted(number));
+        }
         byte[] bytes = new byte[frozenBytes];
         int offset = 0;
         for (Extent extent : frozenPages) {
-            store.readPage(extent.page(), 0, bytes, offset, extent.length());
+            extent.page().copyBytes(0, new ByteSlice(bytes, offset, extent.length()));
             offset += extent.length();
         }
         releasePages();
@@ -60,9 +65,10 @@ public final class PageFile {
     }
 
     /** Lets the store free the pages of a frozen file. */
-    public void releasePages() {
-        frozenPages.forEach(extent -> store.releasePage(extent.page()));
+    public synchronized void releasePages() {
+        frozenPages.forEach(extent -> extent.page().release());
         frozenPages.clear();
+        store.setFrozen(this, false);
     }
 
     /** Makes the next checkpoint write the pages of this file again, apart from those that are missing. */
@@ -71,63 +77,60 @@ public final class PageFile {
     }
 
     public boolean hasMissingPages() {
-        return missingPageCount > 0;
+        return missingPageCount.get() > 0;
     }
 
-    /** Lets the logs be used before {@link #loadPages}. The first access to a missing page then calls {@code contents}. */
+    /** Lets the spaces be used before {@link #loadPages}. Each thread that then needs a missing page calls {@code contents}. */
     public void setSource(Supplier<ByteSlice> contents) {
         source = contents;
     }
 
     /** Gives the missing pages their bytes. It can be repeated after a {@link MemoryExhaustedException}. */
     public void loadPages(ByteSlice contents) {
-        for (LogPage page : restoredPages) {
-            if (page.missing && page.location != null) {
-                removeMissingPage(page);
-                store.fillPage(
-                        page,
-                        new ByteSlice(
-                                contents.array(), contents.offset() + page.location.offset(), page.location.length()));
-            }
+        synchronized (this) {
+            restoredPages.forEach(page -> page.fill(contents));
+            restoredPages.clear();
         }
-        restoredPages.clear();
+        store.evictPages();
     }
 
     boolean isRetired() {
         return retired;
     }
 
-    int getFrozenBytes() {
+    synchronized int getFrozenBytes() {
         return frozenBytes;
     }
 
-    /** Appends the first {@code length} bytes of {@code page}, and keeps it until they have been taken. */
-    Location freezePage(LogPage page, int length) {
-        page.referenceCount++;
-        frozenPages.add(new Extent(page, length));
-        frozenBytes += length;
-        return new Location(this, frozenBytes - length, length);
+    /** Appends the bytes that {@code page} has now, and keeps it until they have been taken. */
+    synchronized Location freezePage(StatePage page) {
+        if (frozenPages.isEmpty()) {
+            store.setFrozen(this, true);
+        }
+        page.retain();
+        frozenPages.add(new Extent(page, page.length));
+        frozenBytes += page.length;
+        return new Location(this, frozenBytes - page.length, page.length);
     }
 
-    void addMissingPage(LogPage page) {
-        page.missing = true;
-        missingPageCount++;
+    synchronized void addMissingPage(StatePage page) {
+        missingPageCount.incrementAndGet();
         restoredPages.add(page);
     }
 
-    void removeMissingPage(LogPage page) {
-        page.missing = false;
-        missingPageCount--;
+    void removeMissingPage() {
+        missingPageCount.decrementAndGet();
     }
 
     void addReferencedBytes(int byteCount) {
-        referencedBytes += byteCount;
+        referencedBytes.addAndGet(byteCount);
     }
 
     void fetchPages() {
-        if (source == null) {
+        Supplier<ByteSlice> contents = source;
+        if (contents == null) {
             throw new IllegalStateException("page file %d is neither loaded nor has a source".formatted(number));
         }
-        loadPages(source.get());
+        loadPages(contents.get());
     }
 }

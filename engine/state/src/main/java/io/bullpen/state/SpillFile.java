@@ -29,7 +29,7 @@ public final class SpillFile {
     private final NavigableMap<Long, Gap> gapsByOffset = new TreeMap<>();
     private final NavigableSet<Gap> gapsByLength =
             new TreeSet<>(Comparator.comparingLong(Gap::length).thenComparingLong(Gap::offset));
-    private @Nullable FileChannel channel;
+    private volatile @Nullable FileChannel channel;
     private long endOffset;
     private long usedBytes;
     private boolean closed;
@@ -50,15 +50,19 @@ public final class SpillFile {
 
     /** Stores {@code bytes}, which must not be empty, and returns their offset. */
     public long writeBytes(ByteSlice bytes) throws IOException {
+        return writeBytes(ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()));
+    }
+
+    long writeBytes(ByteBuffer bytes) throws IOException {
         FileChannel target = openChannel();
-        long offset = allocateBytes(bytes.length());
+        long offset = allocateBytes(bytes.remaining());
         try {
-            for (int done = 0; done < bytes.length(); ) {
+            for (int done = 0; done < bytes.remaining(); ) {
                 done += target.write(wrapRemainder(bytes, done), offset + done);
             }
         } catch (IOException failure) {
             recordFailure(failure);
-            freeBytes(offset, bytes.length());
+            freeBytes(offset, bytes.remaining());
             throw failure;
         }
         disk.recordSuccess();
@@ -67,17 +71,25 @@ public final class SpillFile {
 
     /** Fills {@code target} with the bytes from {@code offset} on. */
     public void readBytes(long offset, ByteSlice target) throws IOException {
-        FileChannel source = openChannel();
-        for (int done = 0; done < target.length(); ) {
+        readBytes(offset, ByteBuffer.wrap(target.array(), target.offset(), target.length()));
+    }
+
+    void readBytes(long offset, ByteBuffer target) throws IOException {
+        FileChannel opened = channel;
+        FileChannel source = opened == null ? openChannel() : opened;
+        for (int done = 0; done < target.remaining(); ) {
             int count = source.read(wrapRemainder(target, done), offset + done);
             if (count < 0) {
-                throw new EOFException("the spill file ends before offset " + (offset + target.length()));
+                throw new EOFException("the spill file ends before offset " + (offset + target.remaining()));
             }
             done += count;
         }
     }
 
     public synchronized void freeBytes(long offset, int length) {
+        if (closed) {
+            return;
+        }
         addUsedBytes(-length);
         long start = offset;
         long end = offset + length;
@@ -158,9 +170,8 @@ public final class SpillFile {
         }
     }
 
-    private static ByteBuffer wrapRemainder(ByteSlice bytes, int start) {
-        return ByteBuffer.wrap(
-                bytes.array(), bytes.offset() + start, Math.min(MAX_TRANSFER_BYTES, bytes.length() - start));
+    private static ByteBuffer wrapRemainder(ByteBuffer bytes, int start) {
+        return bytes.slice(bytes.position() + start, Math.min(MAX_TRANSFER_BYTES, bytes.remaining() - start));
     }
 
     private void addGap(Gap gap) {

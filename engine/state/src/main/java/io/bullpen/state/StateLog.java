@@ -1,51 +1,44 @@
 package io.bullpen.state;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only byte sequence in the pages of a {@link StateStore}. An <em>address</em> is the number of bytes that were
- * appended earlier. A page is freed once all of its bytes have been discarded.
+ * An append-only byte sequence that is alone in its space, and that copies bytes in and out. An <em>address</em> is here the
+ * number of bytes that were appended earlier. A page is freed once all of its bytes have been discarded.
  */
-public final class StateLog implements AutoCloseable {
-    private final StateStore store;
-    private final int pageShift;
-    private final int pageBytes;
+public final class StateLog extends PagedStructure implements AutoCloseable {
+    private static final int PAGE_DIVISOR = 4;
 
     /** By page index, in ascending order. */
-    private final Long2ObjectLinkedOpenHashMap<LogPage> pages = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<StatePage> pages = new Long2ObjectLinkedOpenHashMap<>();
 
-    /** The full pages in memory. Logs are read oldest first, so the last one is needed latest. */
-    final SequencedSet<LogPage> evictablePages = new LinkedHashSet<>();
-
-    /** The page that is not full. */
-    private @Nullable LogPage tail;
-
+    private int pageBytes;
     private long endAddress;
     private long liveBytes;
-    private int ownerCount = 1;
 
-    /** Includes the pages that only frozen files keep. */
-    private int allocatedPageCount;
+    StateLog(StateSpace space, String name) {
+        super(space, name);
+        pageBytes = Math.max(FrameAllocator.MIN_FRAME_BYTES, space.store.getMaxPageBytes() / PAGE_DIVISOR);
+    }
 
-    StateLog(StateStore store, int pageBytes, long endAddress) {
-        this.endAddress = endAddress;
-        this.store = store;
-        this.pageBytes = pageBytes;
-        pageShift = Integer.numberOfTrailingZeros(pageBytes);
+    /** Returns the log of a restored {@link #getSpace}. */
+    public static StateLog fromSpace(StateSpace space) {
+        return (StateLog) space.listStructures().getFirst();
+    }
+
+    public StateSpace getSpace() {
+        return space;
     }
 
     public long getEndAddress() {
         return endAddress;
     }
 
-    /** Returns the number of bytes that have not been discarded, in memory and on disk. */
+    @Override
     public long getLiveBytes() {
         return liveBytes;
     }
@@ -54,18 +47,16 @@ public final class StateLog implements AutoCloseable {
     public long appendBytes(byte[] source, int offset, int length) {
         long firstAddress = endAddress;
         for (int done = 0; done < length; ) {
-            int start = getPageOffset(endAddress);
-            int count = Math.min(length - done, pageBytes - start);
-            LogPage page = reserveTail(start + count);
-            System.arraycopy(source, offset + done, Objects.requireNonNull(page.frame), start, count);
+            space.acquire();
+            StatePage page = endAddress % pageBytes == 0 ? addPage(endAddress / pageBytes) : getPage(endAddress);
+            int count = Math.min(length - done, pageBytes - page.length);
+            Memory.writeBytes(source, offset + done, page.map(/* writable= */ true) + page.length, count);
+            page.length += count;
             page.liveBytes += count;
             liveBytes += count;
             endAddress += count;
             done += count;
-            if (start + count == pageBytes) {
-                tail = null;
-                evictablePages.addLast(page);
-            }
+            space.releaseAddresses();
         }
         return firstAddress;
     }
@@ -74,37 +65,38 @@ public final class StateLog implements AutoCloseable {
     public void readBytes(long address, byte[] target, int offset, int length) {
         checkRange(address, length);
         for (int done = 0; done < length; ) {
-            int start = getPageOffset(address + done);
+            int start = (int) (address + done) & (pageBytes - 1);
             int count = Math.min(length - done, pageBytes - start);
-            store.readPage(getPage(address + done), start, target, offset + done, count);
+            getPage(address + done).copyBytes(start, new ByteSlice(target, offset + done, count));
             done += count;
         }
     }
 
-    /** Starts to load the evicted pages from address {@code start} to {@code end}, as one batch in the background. */
+    /** Starts to load the evicted pages from address {@code start} to {@code end}, in the background. */
     public void prefetchBytes(long start, long end) {
-        List<LogPage> evicted = new ArrayList<>();
-        for (long index = start >> pageShift; index << pageShift < Math.min(end, endAddress); index++) {
-            LogPage page = pages.get(index);
-            if (page != null && page.frame == null && !page.missing) {
-                evicted.add(page);
+        PageReads reads = new PageReads(space.store);
+        for (long index = start / pageBytes; index * pageBytes < Math.min(end, endAddress); index++) {
+            StatePage page = pages.get(index);
+            if (page != null && !page.isResident()) {
+                reads.addPage(page);
             }
         }
-        if (!evicted.isEmpty()) {
-            store.loadPages(evicted);
-        }
+        reads.startReads();
+        space.store.evictPages();
     }
 
-    /** Discards {@code length} live bytes from {@code address}.  */
+    /** Discards {@code length} live bytes from {@code address}. */
     public void discardBytes(long address, long length) {
         checkRange(address, length);
         liveBytes -= length;
         for (long next = address; next < address + length; ) {
-            int count = (int) Math.min(address + length - next, pageBytes - getPageOffset(next));
-            LogPage page = getPage(next);
+            int count = (int) Math.min(address + length - next, pageBytes - next % pageBytes);
+            StatePage page = getPage(next);
             page.liveBytes -= count;
-            if (page.liveBytes == 0 && page != tail) {
-                store.releasePage(pages.remove(next >> pageShift));
+            if (page.liveBytes == 0 && page.length == pageBytes) {
+                space.acquire();
+                space.discardPage(pages.remove(page.index));
+                space.abandonAddresses();
             }
             next += count;
         }
@@ -112,80 +104,67 @@ public final class StateLog implements AutoCloseable {
 
     /** Adds an owner, and returns this log. */
     public StateLog retain() {
-        ownerCount++;
+        space.retain();
         return this;
     }
 
     /** Removes an owner. The last one discards all bytes. */
     @Override
     public void close() {
-        if (--ownerCount == 0) {
-            pages.values().forEach(store::releasePage);
-            pages.clear();
-            tail = null;
-            liveBytes = 0;
-            removeIfUnused();
-        }
+        space.close();
     }
 
-    Collection<LogPage> getPages() {
+    @Override
+    Kind getKind() {
+        return Kind.BYTE_LOG;
+    }
+
+    @Override
+    Collection<StatePage> listPages() {
         return pages.values();
     }
 
-    /** Returns the number of bytes that have been appended to the page at {@code index}. */
-    int getPageLength(long index) {
-        return (int) Math.min(pageBytes, endAddress - (index << pageShift));
+    @Override
+    boolean isLongLived(StatePage page) {
+        return page.length == pageBytes;
     }
 
-    /** Adds a page that follows all others, and has no frame. */
-    LogPage addPage(long index, int pageLiveBytes) {
-        LogPage page = new LogPage(this, index);
-        page.liveBytes = pageLiveBytes;
+    @Override
+    void unmapPage(StatePage page) {}
+
+    @Override
+    void discardContents() {
+        pages.values().forEach(space::discardPage);
+        pages.clear();
+        liveBytes = 0;
+    }
+
+    @Override
+    void writeFields(ByteWriter target) {
+        target.writeVarint(pageBytes);
+        target.writeVarint(endAddress);
+    }
+
+    @Override
+    void readFields(ByteReader source) {
+        pageBytes = source.readVarintAsInt();
+        endAddress = source.readVarint();
+    }
+
+    @Override
+    StatePage addRestoredPage(long index, int length, int pageLiveBytes) {
         liveBytes += pageLiveBytes;
-        allocatedPageCount++;
+        return addPage(index);
+    }
+
+    private StatePage addPage(long index) {
+        StatePage page = new StatePage(this, index, pageBytes);
         pages.put(index, page);
-        if (getPageLength(index) < pageBytes) {
-            tail = page;
-        }
         return page;
     }
 
-    void onPageFreed() {
-        allocatedPageCount--;
-        removeIfUnused();
-    }
-
-    /** The first frame grows by doubling, so that a short log needs little memory. */
-    int computeFrameBytes(long index, int length) {
-        return index == 0 ? Integer.highestOneBit(2 * length - 1) : pageBytes;
-    }
-
-    int getPageBytes() {
-        return pageBytes;
-    }
-
-    private void removeIfUnused() {
-        if (ownerCount == 0 && allocatedPageCount == 0) {
-            store.removeLog(this);
-        }
-    }
-
-    private LogPage reserveTail(int length) {
-        LogPage page = tail == null ? addPage(endAddress >> pageShift, 0) : tail;
-        store.fetchIfMissing(page);
-        if (page.frame == null || page.frame.length < length) {
-            store.resizeFrame(page, computeFrameBytes(page.index, length));
-            store.onLogGrown();
-        }
-        return page;
-    }
-
-    private int getPageOffset(long address) {
-        return (int) address & (pageBytes - 1);
-    }
-
-    private LogPage getPage(long address) {
-        LogPage page = pages.get(address >> pageShift);
+    private StatePage getPage(long address) {
+        StatePage page = pages.get(address / pageBytes);
         if (page == null) {
             throw new IllegalArgumentException("the page of address %d has been discarded".formatted(address));
         }

@@ -7,91 +7,130 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StateStoreTest {
-    private static final int ACCOUNT_BYTES = 1 << 20;
+    private static final int LIMIT_BYTES = 1 << 20;
     private static final int PAGE_BYTES = 1 << 10;
 
+    private final MemoryAccount account = new MemoryAccount(LIMIT_BYTES, 1);
     private final Queue<Runnable> transfers = new ArrayDeque<>();
 
     @TempDir
     Path directory;
 
-    private record Chunk(StateLog log, long address, byte[] bytes) {}
-
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void returnsTheAppendedBytesWhileTransfersAreDelayed(int seed) {
+    void returnsTheWrittenBytesWhileTransfersAreDelayed(int seed) {
         Random random = new Random(seed);
-        runRandomCalls(random, transfers::add, () -> {
-            while (!transfers.isEmpty() && random.nextInt(3) < seed - 1) {
-                transfers.remove().run();
-            }
-        });
-    }
-
-    @Test
-    void returnsTheAppendedBytesWhileAnotherThreadTransfersPages() {
-        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-            runRandomCalls(new Random(4), thread, () -> {});
-        }
-    }
-
-    @Test
-    void fillsTheAccountBeforeItEvictsAndKeepsShortLogsInMemory() {
-        try (StateStore store = createStore(Runnable::run)) {
-            StateLog longLog = store.createLog();
-            StateLog shortLog = store.createLog();
-            appendZeros(longLog, ACCOUNT_BYTES / 100 * 93);
-            assertThat(store.getFile().getUsedBytes()).isZero();
-
-            appendZeros(longLog, 3 * ACCOUNT_BYTES);
-            appendZeros(shortLog, 100 * PAGE_BYTES);
-            long residentBytes = store.getResidentBytes();
-            shortLog.close();
-            assertThat(store.getResidentBytes()).isEqualTo(residentBytes - 100 * PAGE_BYTES);
-        }
-    }
-
-    @Test
-    void loadsARangeInOneTransferAndWritesNoPageTwice() {
         try (StateStore store = createStore(transfers::add)) {
-            StateLog log = store.createLog();
-            appendZeros(log, 4 * ACCOUNT_BYTES);
-            log.discardBytes(0, 2 * ACCOUNT_BYTES);
+            List<StoreModel> models = IntStream.range(0, 3)
+                    .mapToObj(_ -> new StoreModel(store.createSpace()))
+                    .toList();
+            models.forEach(model -> model.getSpace().releaseAddresses());
+            for (int call = 0; call < 3000; call++) {
+                models.get(random.nextInt(models.size())).changeContents(random);
+                assertThat(account.getPageCache().getResidentBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
+                while (!transfers.isEmpty() && random.nextInt(3) < seed - 1) {
+                    transfers.remove().run();
+                }
+            }
+            assertThat(store.getFile().getUsedBytes()).isGreaterThan(LIMIT_BYTES);
+            models.forEach(StoreModel::assertContents);
+
+            models.forEach(model -> model.getSpace().close());
             transfers.forEach(Runnable::run);
-            store.evictPages();
-            transfers.clear();
-            long fileBytes = store.getFile().getUsedBytes();
-            long residentBytes = store.getResidentBytes();
-
-            log.prefetchBytes(2 * ACCOUNT_BYTES, 2 * ACCOUNT_BYTES + 50 * PAGE_BYTES);
-            assertThat(transfers).hasSize(1);
-            assertThat(store.getResidentBytes()).isEqualTo(residentBytes + 50 * PAGE_BYTES);
-
-            log.prefetchBytes(2 * ACCOUNT_BYTES, 4 * ACCOUNT_BYTES);
-            assertThat(store.getResidentBytes()).isLessThan(ACCOUNT_BYTES);
-            assertThat(store.getFile().getUsedBytes()).isBetween(fileBytes, fileBytes + residentBytes);
+            assertThat(store.getResidentBytes() + store.getFile().getUsedBytes())
+                    .isZero();
         }
     }
 
     @Test
-    void givesAShortLogASmallFrame() {
+    void sharesTheMemoryAmongThreadsAndStores() {
+        try (ExecutorService disk = Executors.newFixedThreadPool(2);
+                ExecutorService users = Executors.newFixedThreadPool(4);
+                StateStore first = createStore(disk);
+                StateStore second = createStore(disk)) {
+            IntStream.range(0, 4)
+                    .mapToObj(seed -> CompletableFuture.runAsync(
+                            () -> {
+                                Random random = new Random(seed);
+                                StoreModel model = new StoreModel((seed < 2 ? first : second).createSpace());
+                                for (int call = 0; call < 2000; call++) {
+                                    model.changeContents(random);
+                                }
+                                model.assertContents();
+                            },
+                            users))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(first.getFile().getUsedBytes()).isPositive();
+        }
+        assertThat(account.getPageCache().getResidentBytes()).isZero();
+    }
+
+    @Test
+    void fillsTheMemoryBeforeItEvictsAndKeepsTheRecordsInUse() {
+        try (StateStore store = createStore(Runnable::run);
+                StateStore idleStore = createStore(Runnable::run)) {
+            StateSpace idle = idleStore.createSpace();
+            appendZeros(idle, LIMIT_BYTES / 100 * 95);
+            assertThat(idleStore.getFile().getUsedBytes()).isZero();
+
+            StateSpace hot = store.createSpace();
+            RecordTable table = hot.openTable("table");
+            int[] ids = IntStream.range(0, 4000).toArray();
+            for (int round = 0; round < 100; round++) {
+                table.writeRecords(ids, ids.length, 64, new long[ids.length]);
+                hot.releaseAddresses();
+                appendZeros(idle, LIMIT_BYTES / 20);
+            }
+            assertThat(store.getFile().getUsedBytes()).isZero();
+            assertThat(idleStore.getFile().getUsedBytes()).isGreaterThan(4L * LIMIT_BYTES);
+        }
+    }
+
+    @Test
+    void prefetchesInTheBackgroundAndWritesNoPageTwice() {
+        try (StateStore store = createStore(transfers::add)) {
+            StateSpace space = store.createSpace();
+            EntryLog log = appendZeros(space, 4 * LIMIT_BYTES);
+            for (int pass = 0; pass < 3; pass++) {
+                transfers.forEach(Runnable::run);
+                transfers.clear();
+                long residentBytes = store.getResidentBytes();
+                log.prefetchEntries(0, log.getEndPosition() / 2);
+                assertThat(store.getResidentBytes()).isEqualTo(residentBytes);
+
+                transfers.forEach(Runnable::run);
+                assertThat(store.getResidentBytes()).isGreaterThan(residentBytes + LIMIT_BYTES);
+                store.evictPages();
+                assertThat(store.getFile().getUsedBytes()).isLessThanOrEqualTo(4L * LIMIT_BYTES);
+            }
+        }
+    }
+
+    @Test
+    void givesSmallStructuresSmallFrames() {
         try (StateStore store = StateStore.createUnlimited()) {
-            appendZeros(store.createLog(), 100);
-            assertThat(store.getResidentBytes()).isEqualTo(128);
+            StateSpace space = store.createSpace();
+            space.openLog("log").appendEntry(40);
+            space.openTable("table").writeRecord(0, 40);
+            RecordArray array = space.openArray("array", 40);
+            array.ensureCapacity(1);
+            array.writeRecord(0);
+            assertThat(store.getResidentBytes()).isLessThanOrEqualTo(2048);
         }
     }
 
@@ -99,82 +138,58 @@ class StateStoreTest {
     void keepsPagesInMemoryWhileTheDiskFails() throws IOException {
         Files.createFile(directory.resolve("spill"));
         try (StateStore store = createStore(Runnable::run)) {
-            StateLog log = store.createLog();
-            appendZeros(log, ACCOUNT_BYTES / 4 * 5);
+            StateSpace space = store.createSpace();
+            appendZeros(space, LIMIT_BYTES / 8 * 9);
             assertThatThrownBy(store::requireEviction).isInstanceOf(IOException.class);
-            assertThat(store.getResidentBytes()).isEqualTo(ACCOUNT_BYTES / 4 * 5);
-            assertThatThrownBy(() -> appendZeros(log, ACCOUNT_BYTES)).isInstanceOf(MemoryExhaustedException.class);
+            assertThat(store.getResidentBytes()).isEqualTo(LIMIT_BYTES / 8 * 9);
+            assertThatThrownBy(() -> appendZeros(space, LIMIT_BYTES)).isInstanceOf(MemoryExhaustedException.class);
 
             Files.delete(directory.resolve("spill"));
             store.requireEviction();
-            assertThat(store.getResidentBytes()).isLessThan(ACCOUNT_BYTES);
+            assertThat(store.getResidentBytes()).isLessThan(LIMIT_BYTES);
         }
     }
 
     @Test
-    void rejectsAddressesOutsideTheLog() {
-        try (StateStore store = StateStore.createUnlimited()) {
-            StateLog log = store.createLog();
-            appendZeros(log, 100);
+    void freesASpaceThatIsInUseOnceItsAddressesAreReleased() {
+        StateStore store = createStore(Runnable::run);
+        StateSpace space = store.createSpace();
+        RecordTable table = space.openTable("table");
+        Memory.putLong(table.writeRecord(7, 8), 42);
+        store.close();
+        assertThat(Memory.getLong(table.readRecord(7))).isEqualTo(42);
 
-            assertThatThrownBy(() -> log.discardBytes(-1, 1)).hasMessageContaining("ends at 100");
-            assertThatThrownBy(() -> log.readBytes(99, new byte[2], 0, 2)).hasMessageContaining("ends at 100");
-        }
+        space.releaseAddresses();
+        assertThat(account.getPageCache().getResidentBytes()).isZero();
+        assertThatThrownBy(() -> table.readRecord(7)).hasMessageContaining("is closed");
     }
 
-    private void runRandomCalls(Random random, Executor executor, Runnable afterCall) {
-        try (StateStore store = createStore(executor)) {
-            List<StateLog> logs = Stream.generate(store::createLog).limit(3).toList();
-            List<Chunk> chunks = new ArrayList<>();
-            for (int call = 0; call < 20_000; call++) {
-                if (chunks.isEmpty() || random.nextInt(3) == 0) {
-                    byte[] bytes = new byte[random.nextInt(4 * PAGE_BYTES)];
-                    random.nextBytes(bytes);
-                    StateLog log = logs.get(random.nextInt(logs.size()));
-                    chunks.add(new Chunk(log, log.appendBytes(bytes, 0, bytes.length), bytes));
-                } else {
-                    accessChunk(chunks, random);
-                }
-                afterCall.run();
-                assertThat(store.getReservation().getReservedBytes())
-                        .isEqualTo(store.getResidentBytes())
-                        .isLessThanOrEqualTo(ACCOUNT_BYTES);
-            }
-            assertThat(store.getFile().getUsedBytes()).isGreaterThan(4L * ACCOUNT_BYTES);
-            assertThat(logs.stream().mapToLong(StateLog::getLiveBytes).sum())
-                    .isEqualTo(chunks.stream()
-                            .mapToLong(chunk -> chunk.bytes().length)
-                            .sum());
+    @Test
+    void rejectsInvalidArguments() {
+        StateSpace space = StateStore.createUnlimited().createSpace();
+        RecordTable table = space.openTable("table");
+        RecordArray array = space.openArray("array", 8);
+        array.ensureCapacity(1);
 
-            chunks.forEach(chunk -> chunk.log().discardBytes(chunk.address(), chunk.bytes().length));
-            assertThat(store.getResidentBytes()).isLessThanOrEqualTo((long) logs.size() * PAGE_BYTES);
-            assertThat(store.getFile().getUsedBytes()).isZero();
-        }
-    }
-
-    private static void accessChunk(List<Chunk> chunks, Random random) {
-        int index = random.nextInt(chunks.size());
-        Chunk chunk = chunks.get(index);
-        int length = chunk.bytes().length;
-        if (random.nextBoolean()) {
-            chunk.log().prefetchBytes(chunk.address(), chunk.address() + random.nextInt(8 * PAGE_BYTES));
-        }
-        if (random.nextBoolean()) {
-            byte[] actual = new byte[length];
-            chunk.log().readBytes(chunk.address(), actual, 0, length);
-            assertThat(actual).isEqualTo(chunk.bytes());
-        }
-        if (random.nextInt(4) == 0) {
-            chunks.remove(index).log().discardBytes(chunk.address(), length);
-        }
+        assertThatThrownBy(() -> table.writeRecord(0, 0)).hasMessageContaining("byteCount is 0");
+        assertThatThrownBy(() -> table.writeRecords(new int[] {-1}, 1, 8, new long[1]))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> array.writeRecords(new int[] {1}, 1, new long[1]))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> space.openArray("array", 16)).hasMessageContaining("recordBytes is 16");
+        assertThatThrownBy(() -> space.openLog("log").getAddress(1 << 20)).hasMessageContaining("no page");
     }
 
     private StateStore createStore(Executor executor) {
-        return new StateStore(
-                new MemoryAccount(ACCOUNT_BYTES, 1), new DiskAccount(directory.resolve("spill"), 1, executor));
+        return new StateStore(account, new DiskAccount(directory.resolve("spill"), 1, executor));
     }
 
-    private static void appendZeros(StateLog log, int length) {
-        log.appendBytes(new byte[length], 0, length);
+    private static EntryLog appendZeros(StateSpace space, int length) {
+        EntryLog log = space.openLog("log");
+        for (int done = 0; done < length; done += PAGE_BYTES) {
+            Memory.clearBytes(log.getAddress(log.appendEntry(PAGE_BYTES)), PAGE_BYTES);
+            space.releaseAddresses();
+        }
+        return log;
     }
 }

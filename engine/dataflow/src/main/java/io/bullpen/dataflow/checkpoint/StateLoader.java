@@ -50,7 +50,7 @@ final class StateLoader {
         return reader.listFiles(checkpoint, task)
                 .thenCompose(files -> readChain(files).thenCompose(_ -> reader.readManifest(files.getLast())))
                 .thenAcceptAsync(
-                        manifest -> contents.openLogs(pages.getStateStore())
+                        manifest -> contents.openLogs(pages.getStateStore(), task, checkpoint.countTasks())
                                 .forEach((number, file) -> pageFiles.put(
                                         file,
                                         Objects.requireNonNull(manifest.files().get(number)))),

@@ -158,7 +158,7 @@ final class OperatorFactory {
         StatefulNode predecessor = previous.statefulNodes().get(nodeId);
         StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
                 ? predecessor
-                : new StatefulNode(
+                : StatefulNode.create(
                         nodeId,
                         operator,
                         new OperatorLinks(input, downstream, memory.getPages().getStateStore()),

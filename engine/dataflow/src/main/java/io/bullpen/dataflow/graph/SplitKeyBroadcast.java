@@ -1,12 +1,10 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.ColdKeys;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.StatefulOperator;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Gives every task the state of the split keys of an ASOF join, in the first step of a plan. The exchange of the right rows
@@ -32,8 +30,7 @@ final class SplitKeyBroadcast {
         this.ownKeys = ownKeys;
         this.taskCount = taskCount;
         join.setSlicedKeys(slicedKeys);
-        outbox = link.addChannel(frames ->
-                frames.forEach(frame -> join.getInstance().restoreState(List.of(frame.bytes()), ColdKeys.ALL_KEYS)));
+        outbox = link.addChannel(frames -> frames.forEach(frame -> join.importKeys(frame.bytes())));
     }
 
     /** Ends each step of the stage before the join. */
@@ -42,17 +39,14 @@ final class SplitKeyBroadcast {
             return;
         }
         sent = true;
-        StatefulOperator.KeyList keys = join.getInstance().listKeys();
-        int[] indexes = IntStream.range(0, keys.size()).toArray();
-        for (StatefulOperator.KeyFilter filter : List.of(slicedKeys, ownKeys)) {
-            int[] candidates = indexes;
-            indexes = Arrays.stream(filter.selectKeys(keys.gatherKeys(candidates), candidates.length))
-                    .map(row -> candidates[row])
+        ByteSlice state = join.exportKeys((keys, keyCount) -> {
+            int[] owned = ownKeys.selectKeys(keys, keyCount);
+            return Arrays.stream(slicedKeys.selectKeys(keys, keyCount))
+                    .filter(row -> Arrays.binarySearch(owned, row) >= 0)
                     .toArray();
-        }
-        int[] selected = indexes;
-        for (int task = 0; selected.length > 0 && task < taskCount; task++) {
-            outbox.sendFrame(task, frame -> keys.writeSnapshot(frame, selected));
+        });
+        for (int task = 0; state != null && task < taskCount; task++) {
+            outbox.sendFrame(task, frame -> frame.writeBytes(state.array(), state.offset(), state.length()));
         }
     }
 }

@@ -12,7 +12,7 @@ import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
-import io.bullpen.state.LogFreezer;
+import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateLog;
 import io.bullpen.state.StateStore;
 import java.util.ArrayList;
@@ -82,8 +82,8 @@ class PageUploaderTest {
         List<StateFile> allFiles = new ArrayList<>();
         for (int number = 0; number < CHECKPOINT_COUNT; number++) {
             change.run();
-            LogFreezer freezer = LogFreezer.forCheckpoint(store);
-            freezer.freezeLogs(List.of(longLog, shortLog));
+            StateFreezer freezer = StateFreezer.forCheckpoint(store);
+            freezer.freezeSpaces(List.of(longLog.getSpace(), shortLog.getSpace()));
             PageUploader.Upload upload = simulator.awaitResult(uploader.uploadFiles(
                     new CheckpointWriter.Target(OWNER_ID, 0, "file" + number), freezer.listFiles()));
             uploadedBytes.add(upload.uploadedBytes());

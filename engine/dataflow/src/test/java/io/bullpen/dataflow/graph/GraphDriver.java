@@ -195,17 +195,18 @@ final class GraphDriver {
     }
 
     /** The pages of logs are fetched when they are first read. Until then, checkpoints name the restored file. */
-    private static StoredState readFiles(DrivenTask writer, DrivenTask reader) {
+    private StoredState readFiles(DrivenTask writer, DrivenTask reader) {
         StoredState state = new StoredState();
         for (PageList file : writer.stateFiles) {
             file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
             state.finishFile();
         }
-        state.openLogs(reader.pages.getStateStore()).forEach((number, file) -> {
-            file.retire();
-            file.setSource(() -> writer.pageFiles.get(number));
-            reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
-        });
+        state.openLogs(reader.pages.getStateStore(), tasks.indexOf(writer), tasks.size())
+                .forEach((number, file) -> {
+                    file.retire();
+                    file.setSource(() -> writer.pageFiles.get(number));
+                    reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
+                });
         return state;
     }
 }

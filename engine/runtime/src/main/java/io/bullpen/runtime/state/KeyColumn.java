@@ -22,6 +22,8 @@ final class KeyColumn {
     /** The bits in which some number has differed from that of the first key. */
     private long varyingBits;
 
+    private long firstWord;
+
     /** 1 once an input has had marks. */
     private int nullBitCount;
 
@@ -55,7 +57,6 @@ final class KeyColumn {
         }
         nullBitCount |= vector.hasMarks() ? 1 : 0;
         long[] words = vector.getWords();
-        long firstWord = stored.getWords()[0];
         long differences = varyingBits;
         for (int row = 0; row < rowCount; row++) {
             int mark = vector.getMark(row);
@@ -114,6 +115,9 @@ final class KeyColumn {
     }
 
     void storeInput(int row, int keyId) {
+        if (stored.getWords().length == 0) {
+            firstWord = inputWords[row] & ((long) Math.min(input.getMark(row), Vector.NULL) - Vector.NULL);
+        }
         stored.ensureCapacity(keyId + 1);
         stored.setMark(keyId, input.getMark(row));
         if (input.getMark(row) == Vector.PRESENT) {

@@ -4,12 +4,17 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns dense IDs to distinct keys, in order of first appearance. A key has any number of columns; with none, every
+ * Assigns dense IDs to distinct keys, in order of first appearance, and first those that {@link #retainIds} has freed. A key has any number of columns; with none, every
  * row has the ID 0. Values are equal if their bits are, and NULL equals NULL. The table copies what it stores, so IDs
  * stay valid when an input dictionary is replaced.
  */
@@ -29,6 +34,21 @@ public final class KeyTable {
     private DigitIndex digitIndex;
     private long[] hashes = {};
     private int size;
+    private int keyCount;
+    private int sweepCount;
+    private boolean shared;
+
+    /** The IDs that the next keys get, last first. */
+    private final IntArrayList freeIds = new IntArrayList(0);
+
+    /** The IDs below {@link #size} that have no key. */
+    private final BitSet unusedIds = new BitSet(0);
+
+    /** For a single string column, the ID of each code. Is null while they are equal. */
+    private int @Nullable [] idsByCode;
+
+    /** The IDs of the keys that no {@link KeyJournal} has yet, or null if there is no journal. */
+    private @Nullable IntArrayList newIds;
 
     public KeyTable(List<SqlType> types) {
         this.types = List.copyOf(types);
@@ -39,14 +59,69 @@ public final class KeyTable {
     /** Returns a table for several users, whose inputs may have different dictionaries. */
     public static KeyTable createShared(List<SqlType> types) {
         KeyTable table = new KeyTable(types);
-        Arrays.stream(table.columns)
-                .flatMap(column -> Stream.ofNullable(column.getInterner()))
-                .forEach(StringInterner::cacheAllSources);
+        table.shared = true;
+        table.clear();
         return table;
     }
 
+    public List<SqlType> getTypes() {
+        return types;
+    }
+
+    /** Returns a limit above all IDs. */
     public int size() {
         return size;
+    }
+
+    public int countKeys() {
+        return keyCount;
+    }
+
+    /** Returns the IDs that have a key, in ascending order. */
+    public int[] listIds() {
+        return IntStream.range(0, size).filter(id -> !unusedIds.get(id)).toArray();
+    }
+
+    /** Returns a number that changes with each {@link #retainIds}, after which cached IDs and columns are stale. */
+    public int getSweepCount() {
+        return sweepCount;
+    }
+
+    /** Removes the keys whose bits in {@code liveIds} are not set, and frees their memory. The others keep their IDs. */
+    public void retainIds(BitSet liveIds) {
+        int[] ids =
+                liveIds.stream().filter(id -> id < size && !unusedIds.get(id)).toArray();
+        Vector[] previous = listColumns();
+        clear();
+        restoreColumns(previous, ids);
+        sweepCount++;
+    }
+
+    /** Gives an empty table the keys that {@code ids} have in {@code source}, with those IDs. */
+    void restoreKeys(KeyTable source, int[] ids) {
+        restoreColumns(source.listColumns(), ids);
+    }
+
+    /** Adds distinct new {@code keys} with the given IDs. {@link #finishRestore} follows the last call. */
+    void restoreKeys(Vector[] keys, int[] ids) {
+        for (int i = ids.length - 1; i >= 0; i--) {
+            freeIds.add(ids[i]);
+        }
+        internKeys(keys, ids.length, new int[ids.length]);
+    }
+
+    void finishRestore() {
+        for (int id = unusedIds.length() - 1; id >= 0; id = unusedIds.previousSetBit(id - 1)) {
+            freeIds.add(id);
+        }
+    }
+
+    /** Returns the list to which the IDs of new keys are added from now on. */
+    IntArrayList trackNewIds() {
+        if (newIds == null) {
+            newIds = new IntArrayList(0);
+        }
+        return newIds;
     }
 
     /** Writes the ID of each row's key to {@code keyIds}, and adds the keys that are new. */
@@ -54,9 +129,9 @@ public final class KeyTable {
         StringInterner interner = columns.length == 1 ? columns[0].getInterner() : null;
         if (interner != null) {
             internStrings(interner, keys[0], rowCount, keyIds);
-        } else if (columns.length == 0 && size == 1) {
+        } else if (columns.length == 0 && keyCount == 1) {
             Arrays.fill(keyIds, 0, rowCount, 0);
-        } else if (digitIndex.tryFindIds(keys, rowCount, size, keyIds)) {
+        } else if (digitIndex.tryFindIds(keys, rowCount, keyCount, keyIds)) {
             internUnknownRows(keys, rowCount, keyIds);
         } else {
             internRows(keys, rowCount, keyIds);
@@ -70,7 +145,7 @@ public final class KeyTable {
 
     /** Returns new vectors that hold the given keys. */
     public Vector[] gatherKeys(int[] keyIds, int keyCount) {
-        return gatherRows(Arrays.stream(columns).map(KeyColumn::getStored).toArray(Vector[]::new), keyIds, keyCount);
+        return gatherRows(listColumns(), keyIds, keyCount);
     }
 
     /** Returns new vectors that hold the given rows of {@code keys}, which have the types of this table. */
@@ -111,6 +186,18 @@ public final class KeyTable {
         slots = new long[INITIAL_SLOT_COUNT];
         digitIndex = new DigitIndex(columns);
         size = 0;
+        keyCount = 0;
+        freeIds.clear();
+        unusedIds.clear();
+        idsByCode = null;
+        if (newIds != null) {
+            newIds.clear();
+        }
+        if (shared) {
+            Arrays.stream(columns)
+                    .flatMap(column -> Stream.ofNullable(column.getInterner()))
+                    .forEach(StringInterner::cacheAllSources);
+        }
     }
 
     /** Frees the strings of a table that is no longer used, also for the vectors that were gathered from it. */
@@ -132,6 +219,7 @@ public final class KeyTable {
 
     public long getRetainedBytes() {
         long byteCount = ((long) slots.length + hashes.length) * Long.BYTES + digitIndex.getRetainedBytes();
+        byteCount += ((long) freeIds.elements().length + (idsByCode == null ? 0 : idsByCode.length)) * Integer.BYTES;
         for (KeyColumn column : columns) {
             byteCount += column.getRetainedBytes();
         }
@@ -142,19 +230,59 @@ public final class KeyTable {
         return types.stream().map(Vector::new).toArray(Vector[]::new);
     }
 
-    /** The codes of a single string column are already dense, so they serve as the IDs. */
+    private Vector[] listColumns() {
+        return Arrays.stream(columns).map(KeyColumn::getStored).toArray(Vector[]::new);
+    }
+
+    private void restoreColumns(Vector[] source, int[] ids) {
+        for (int start = 0; start < ids.length; start += Vector.BATCH_CAPACITY) {
+            int[] batch = Arrays.copyOfRange(ids, start, Math.min(start + Vector.BATCH_CAPACITY, ids.length));
+            restoreKeys(gatherRows(source, batch, batch.length), batch);
+        }
+        finishRestore();
+    }
+
+    /** The codes of a single string column are already dense, so they serve as the IDs until one is reused. */
     private void internStrings(StringInterner interner, Vector strings, int rowCount, int[] keyIds) {
         interner.internStrings(strings, rowCount, keyIds);
-        int newSize = interner.getDictionary().size();
-        Vector stored = getColumn(0);
-        stored.ensureCapacity(newSize);
-        for (int row = 0; size < newSize; row++) {
-            if (keyIds[row] == size) {
-                stored.getWords()[size] = size;
-                stored.setMark(size, strings.getMark(row));
-                size++;
+        for (int row = 0; keyCount < interner.getDictionary().size(); row++) {
+            if (keyIds[row] == keyCount) {
+                addString(strings.getMark(row));
             }
         }
+        int[] ids = idsByCode;
+        for (int row = 0; ids != null && row < rowCount; row++) {
+            keyIds[row] = ids[keyIds[row]];
+        }
+    }
+
+    private void addString(byte mark) {
+        int code = keyCount;
+        int id = allocateId();
+        Vector stored = getColumn(0);
+        stored.ensureCapacity(size);
+        stored.getWords()[id] = code;
+        stored.setMark(id, mark);
+        if (id != code || idsByCode != null) {
+            idsByCode =
+                    IntArrays.grow(idsByCode == null ? IntStream.range(0, code).toArray() : idsByCode, code + 1);
+            idsByCode[code] = id;
+        }
+    }
+
+    private int allocateId() {
+        int id = freeIds.isEmpty() ? size : freeIds.popInt();
+        if (id < size) {
+            unusedIds.clear(id);
+        } else {
+            unusedIds.set(size, id);
+            size = id + 1;
+        }
+        keyCount++;
+        if (newIds != null) {
+            newIds.add(id);
+        }
+        return id;
     }
 
     /** Interns the rows whose element of {@code keyIds} is negative, and adds them to {@code digitIndex}. */
@@ -243,7 +371,7 @@ public final class KeyTable {
     }
 
     private int addKey(int row, int hash) {
-        if (size * (slots.length < MIN_HALF_FULL_SLOT_COUNT ? 8 : 2) >= slots.length) {
+        if (keyCount * (slots.length < MIN_HALF_FULL_SLOT_COUNT ? 8 : 2) >= slots.length) {
             long[] entries = slots;
             slots = new long[entries.length * 2];
             for (long entry : entries) {
@@ -252,11 +380,12 @@ public final class KeyTable {
                 }
             }
         }
+        int id = allocateId();
         for (KeyColumn column : columns) {
-            column.storeInput(row, size);
+            column.storeInput(row, id);
         }
-        insertEntry(((long) hash << Integer.SIZE) | (size + 1L));
-        return size++;
+        insertEntry(((long) hash << Integer.SIZE) | (id + 1L));
+        return id;
     }
 
     private void insertEntry(long entry) {

@@ -20,10 +20,10 @@ import io.bullpen.runtime.OperatorHarness;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.RandomValues;
-import io.bullpen.state.LogFreezer;
-import io.bullpen.state.LogRestorer;
 import io.bullpen.state.PageFile;
+import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateLog;
+import io.bullpen.state.StateRestorer;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -434,10 +434,15 @@ class OverOperatorTest {
     /** Returns the logs as a restore would, and counts the files that are read in {@code fetchCount}. */
     private static List<StateLog> copyLogs(
             OperatorHarness<OverOperator> writer, OperatorHarness<OverOperator> reader, AtomicInteger fetchCount) {
-        LogFreezer freezer = LogFreezer.forCopy(writer.getStore());
-        LogRestorer restorer = new LogRestorer(reader.getStore());
-        List<StateLog> logs =
-                restorer.openLogs(freezer.freezeLogs(writer.getOperator().listLogs()));
+        StateFreezer freezer = StateFreezer.forCopy(writer.getStore());
+        StateRestorer restorer = new StateRestorer(reader.getStore());
+        List<StateLog> logs = restorer
+                .openSpaces(freezer.freezeSpaces(writer.getOperator().listLogs().stream()
+                        .map(StateLog::getSpace)
+                        .toList()))
+                .stream()
+                .map(StateLog::fromSpace)
+                .toList();
         for (PageFile file : freezer.listFiles()) {
             ByteSlice bytes = file.takeBytes();
             restorer.getFiles().get(file.getNumber()).setSource(() -> {

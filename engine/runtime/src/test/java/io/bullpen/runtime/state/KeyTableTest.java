@@ -7,8 +7,12 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
+import io.bullpen.state.EntryLog;
+import io.bullpen.state.StateSpace;
+import io.bullpen.state.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,47 @@ class KeyTableTest {
                 List.of(SqlType.ofDecimal(38, 2)),
                 List.of(SqlType.VARCHAR, SqlType.BOOLEAN, SqlType.VARCHAR),
                 List.of(SqlType.INT, SqlType.ofDecimal(30, 0)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listKeyTypes")
+    void keepsIdsAcrossSweepsAndRestores(List<SqlType> types) {
+        StateSpace space = StateStore.createUnlimited().createSpace();
+        EntryLog log = space.openLog("keys");
+        KeyJournal journal = new KeyJournal(log, types);
+        Map<List<Object>, Integer> expectedIds = new HashMap<>();
+        int maxKeyCount = 0;
+        for (int batch = 1; batch <= 200; batch++) {
+            KeyTable table = journal.getTable();
+            int rowCount = random.nextInt(1, 100);
+            Vector[] keys = drawKeys(types, rowCount);
+            int[] keyIds = new int[rowCount];
+            table.internKeys(keys, rowCount, keyIds);
+            Vector[] stored = table.gatherKeys(keyIds, rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                expectedIds.putIfAbsent(getKey(keys, row), keyIds[row]);
+                assertThat(keyIds[row]).isEqualTo(expectedIds.get(getKey(keys, row)));
+                assertThat(getKey(stored, row)).isEqualTo(getKey(keys, row));
+            }
+            maxKeyCount = Math.max(maxKeyCount, expectedIds.size());
+            assertThat(table.size()).isLessThanOrEqualTo(maxKeyCount);
+            if (random.nextInt(5) == 0) {
+                expectedIds.values().removeIf(_ -> random.nextBoolean());
+                BitSet liveIds = new BitSet();
+                expectedIds.values().forEach(liveIds::set);
+                table.retainIds(liveIds);
+            }
+            journal.writeNewKeys(random.nextInt(3) * 50);
+            if (random.nextInt(5) == 0) {
+                journal.writeNewKeys(0);
+                journal = new KeyJournal(log, types);
+            }
+            assertThat(journal.getTable().listIds())
+                    .isEqualTo(expectedIds.values().stream()
+                            .mapToInt(id -> id)
+                            .sorted()
+                            .toArray());
+        }
     }
 
     @ParameterizedTest

@@ -2,13 +2,17 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,11 @@ public final class GraphMemory {
     private final MemoryAccount.Reservation reservation;
     private final List<Charge> charges = new ArrayList<>();
     private final Map<SharedKeyTable, TableCharge> tableCharges = new HashMap<>();
+    private final Map<DomainId, KeyDomain> domains = new HashMap<>();
+
+    /** The domain of each table that nodes have brought into this graph, and the copies for other domains. */
+    private final Map<StoredKeys, Map<KeyDomain, StoredKeys>> assignedKeys = new HashMap<>();
+
     private long operatorBytes;
     private long bufferBytes;
     private long largestBytes;
@@ -54,6 +63,8 @@ public final class GraphMemory {
     private boolean migrated;
     private boolean evicted;
     private long largestLoadBytes;
+
+    private record DomainId(int stageIndex, List<Expression> keys) {}
 
     /** {@code exchangeFlusher} encodes the rows that the exchanges of the graph have buffered. */
     public GraphMemory(PageStore pages, Runnable exchangeFlusher) {
@@ -82,6 +93,39 @@ public final class GraphMemory {
     /** Returns true if one operator can grow by {@code byteCount} without causing an eviction soon. */
     boolean hasRoomFor(long byteCount) {
         return (PEAK_FACTOR + 2) * byteCount <= reservation.getFreeBytes();
+    }
+
+    /** Returns the domain of the nodes with {@code keys} that never run at the same time as a consumer of {@code input}. */
+    KeyDomain getKeyDomain(NodeOutput input, List<Expression> keys) {
+        return domains.computeIfAbsent(
+                new DomainId(input.getStageIndex(), keys),
+                _ -> new KeyDomain(this, keys.stream().map(Expression::type).toList()));
+    }
+
+    /** Returns true unless {@code keys} belong to another domain than {@code domain}. */
+    boolean tryAssignKeys(StoredKeys keys, KeyDomain domain) {
+        return assignedKeys
+                        .computeIfAbsent(keys, _ -> new HashMap<>(Map.of(domain, keys)))
+                        .get(domain)
+                == keys;
+    }
+
+    /** Returns a reference to {@code keys}, or to a copy if they belong to another domain. */
+    StoredKeys assignKeys(StoredKeys keys, KeyDomain domain) {
+        if (tryAssignKeys(keys, domain)) {
+            return keys.retain();
+        }
+        return Objects.requireNonNull(assignedKeys.get(keys))
+                .compute(
+                        domain,
+                        (_, copy) -> copy == null || copy.countMarkers() == 0 ? keys.copyKeys() : copy.retain());
+    }
+
+    void addHeapBytes(long byteCount) {
+        if (byteCount != 0) {
+            operatorBytes += byteCount;
+            evictWhileOverdrawn();
+        }
     }
 
     Charge addOperator(ManagedOperator<?> operator) {
@@ -141,12 +185,12 @@ public final class GraphMemory {
         updateReservation();
         pages.getStateStore().evictPages();
         while (evictableBytes > getWorkingSetBytes() && reservation.isOverdrawn()) {
-            StatefulNode victim = null;
+            SnapshotNode victim = null;
             double maxBenefit = 0;
             long movableBytes = 0;
             for (Charge charge : charges) {
                 charge.updateFreeableBytes();
-                if (charge.operator instanceof StatefulNode node && node.canEvict()) {
+                if (charge.operator instanceof SnapshotNode node && node.canEvict()) {
                     movableBytes += charge.freeableBytes;
                     double benefit = charge.freeableBytes * node.getColdSeconds();
                     victim = benefit > maxBenefit ? node : victim;

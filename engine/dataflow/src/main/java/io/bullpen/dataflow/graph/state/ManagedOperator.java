@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * An operator whose memory grows with its keys. Its arrays never shrink, so it frees memory by giving its contents away
  * and continuing as a new instance, to which its consumers' readers then refer.
  */
-public abstract sealed class ManagedOperator<T extends Operator> implements Operator permits StatefulNode, PaneNode {
+public abstract sealed class ManagedOperator<T extends Operator> implements Operator permits SnapshotNode, PaneNode {
     private final Function<SharedKeyTable, T> factory;
     private final List<NamedExpression> sharedKeys;
     private final Map<ColumnReference, OperatorLinks.Link> outputs = new LinkedHashMap<>();

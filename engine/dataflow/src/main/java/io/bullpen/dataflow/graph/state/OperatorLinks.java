@@ -31,6 +31,10 @@ public final class OperatorLinks implements InputBinder, BatchConsumer {
         this.downstream = downstream;
     }
 
+    NodeOutput getInput() {
+        return input;
+    }
+
     @Override
     public ColumnReader bind(Expression expression) {
         return links.computeIfAbsent(expression, _ -> new Link(input.getScope().bind(expression)));

@@ -5,7 +5,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.state.LogRestorer;
+import io.bullpen.state.StateRestorer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -80,7 +80,7 @@ public final class StateFileFilter {
             return false;
         }
         if (kind == StateFileWriter.LOGS && newName != null) {
-            Arrays.stream(LogRestorer.readFileNumbers(new ByteReader(input.readBytes(contentOffset, length))))
+            Arrays.stream(StateRestorer.readFileNumbers(new ByteReader(input.readBytes(contentOffset, length))))
                     .forEach(pageFileNumbers::add);
         }
         if (kind == StateFileWriter.DIRECTORY) {

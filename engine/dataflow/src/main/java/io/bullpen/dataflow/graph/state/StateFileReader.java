@@ -4,11 +4,15 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.state.LogRestorer;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.state.MemoryExhaustedException;
 import io.bullpen.state.StateLog;
+import io.bullpen.state.StateRestorer;
+import io.bullpen.state.StateSpace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -75,7 +79,14 @@ public final class StateFileReader {
         /** Is null if the node has no logs. */
         private @Nullable ByteSlice logDirectory;
 
-        private @Nullable List<StateLog> logs;
+        private @Nullable List<StateSpace> logs;
+
+        /** Is null if the node has snapshots. */
+        private @Nullable ByteSlice header;
+
+        private Map<StateSpace, StoredKeys> keysBySpace = Map.of();
+        private int shardIndex;
+        private int shardCount;
 
         /** Why the state was not kept, or null. */
         private @Nullable MemoryExhaustedException exhaustion;
@@ -100,14 +111,40 @@ public final class StateFileReader {
             };
         }
 
-        void openLogs(LogRestorer restorer) {
+        void openLogs(
+                StateRestorer restorer, Map<StateSpace, StoredKeys> openedKeys, int writerIndex, int writerCount) {
+            shardIndex = writerIndex;
+            keysBySpace = openedKeys;
+            shardCount = writerCount;
             if (logDirectory != null) {
-                logs = restorer.openLogs(logDirectory);
+                logs = restorer.openSpaces(logDirectory);
             }
         }
 
+        /** Returns true if the writer had the keys of shard {@code index} of {@code count}. */
+        boolean isOfShard(int index, int count) {
+            return shardIndex == index && shardCount == count;
+        }
+
         List<StateLog> getLogs() {
-            return logDirectory == null ? List.of() : Objects.requireNonNull(logs, "the logs are not open");
+            return logDirectory == null
+                    ? List.of()
+                    : getSpaces().stream().map(StateLog::fromSpace).toList();
+        }
+
+        /** Returns the state, which the caller closes, or null if the node has snapshots. */
+        @Nullable
+        OperatorState takeState(List<SqlType> keyTypes) {
+            if (header == null) {
+                return null;
+            }
+            StoredKeys keys =
+                    keysBySpace.computeIfAbsent(getSpaces().getFirst(), space -> new StoredKeys(space, keyTypes));
+            return new OperatorState(keys, getSpaces().getLast(), header);
+        }
+
+        private List<StateSpace> getSpaces() {
+            return Objects.requireNonNull(logs, "the spaces are not open");
         }
 
         long getLargestPartBytes() {
@@ -131,15 +168,15 @@ public final class StateFileReader {
 
         public void release() {
             streamExtents().forEach(Extent::release);
-            streamOpenLogs().forEach(StateLog::close);
+            streamOpenLogs().forEach(StateSpace::close);
         }
 
         private long countBytes() {
             return streamExtents().mapToLong(Extent::length).sum()
-                    + streamOpenLogs().mapToLong(StateLog::getLiveBytes).sum();
+                    + streamOpenLogs().mapToLong(StateSpace::getLiveBytes).sum();
         }
 
-        private Stream<StateLog> streamOpenLogs() {
+        private Stream<StateSpace> streamOpenLogs() {
             return logs == null ? Stream.empty() : logs.stream();
         }
 
@@ -150,6 +187,7 @@ public final class StateFileReader {
 
         boolean isComplete() {
             return exhaustion != null
+                    || header != null
                     || (!chain.isEmpty() && pagesByNumber.values().stream().allMatch(page -> page.extent() != null));
         }
     }
@@ -242,6 +280,8 @@ public final class StateFileReader {
             readDirectory(new ByteReader(content.readBytes()), previous, state);
         } else if (kind == StateFileWriter.LOGS) {
             state.logDirectory = ByteSlice.of(content.readBytes().copyBytes());
+        } else if (kind == StateFileWriter.HEADER) {
+            state.header = ByteSlice.of(content.readBytes().copyBytes());
         } else if (kind == StateFileWriter.SNAPSHOT) {
             state.chain.add(content);
         } else if (!previous.chain.isEmpty()) {

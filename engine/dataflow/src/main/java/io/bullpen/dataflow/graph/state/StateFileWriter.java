@@ -6,8 +6,9 @@ import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.StatefulOperator;
-import io.bullpen.state.LogFreezer;
+import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateLog;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
  *              removed key count: varint | their hashes: int32 |
  * </pre>
  *
- * <p>A node has a snapshot or delta of its resident keys, then the {@link LogFreezer directory of its logs} if it has any, and then
+ * <p>A node has a snapshot or delta of its resident keys, then the {@link StateFreezer directory of its logs} if it has any, and then
  * directories of all its pages of evicted keys. Version 1 had no pages, and version 2 no logs.
  */
 public final class StateFileWriter {
@@ -34,27 +35,35 @@ public final class StateFileWriter {
     static final int SNAPSHOT = 1;
     static final int DIRECTORY = 2;
     static final int LOGS = 3;
+    static final int HEADER = 4;
 
     private static final int MAX_DIRECTORY_PAGES = 4096;
 
     private final PageStore store;
-    private final LogFreezer freezer;
+    private final StateFreezer freezer;
     private final PageList entries = new PageList();
     private int entryCount;
 
-    private StateFileWriter(PageStore store, LogFreezer freezer) {
+    private StateFileWriter(PageStore store, StateFreezer freezer) {
         this.freezer = freezer;
         this.store = store;
     }
 
     /** Returns the section of a stage in the next checkpoint. */
-    public static PageList writeCheckpoint(List<StatefulNode> nodes, int chainLength, PageStore store) {
-        StateFileWriter writer = new StateFileWriter(store, LogFreezer.forCheckpoint(store.getStateStore()));
+    public static PageList writeCheckpoint(List<StatefulNode> allNodes, int chainLength, PageStore store) {
+        StateFileWriter writer = new StateFileWriter(store, StateFreezer.forCheckpoint(store.getStateStore()));
+        List<SnapshotNode> nodes = new ArrayList<>();
+        for (StatefulNode node : allNodes) {
+            switch (node) {
+                case KeyedNode keyed -> writer.writeNode(keyed.getId(), keyed);
+                case SnapshotNode snapshots -> nodes.add(snapshots);
+            }
+        }
         // A node's phase is its rank by size, which keeps the largest snapshots apart. Only its first snapshot uses it.
-        List<StatefulNode> ranked =
+        List<SnapshotNode> ranked =
                 nodes.stream().allMatch(node -> node.getSchedule().hasSnapshot()) ? nodes : sortBySize(nodes);
         for (int rank = 0; rank < ranked.size(); rank++) {
-            StatefulNode node = ranked.get(rank);
+            SnapshotNode node = ranked.get(rank);
             writer.writeNode(
                     node.getId(),
                     node,
@@ -67,10 +76,15 @@ public final class StateFileWriter {
 
     /** Returns the state of a suspended query. It resumes under other node IDs, so its nodes are named by their indexes. */
     public static PageList writeQueryState(List<StatefulNode> nodes, PageStore store) {
-        StateFileWriter writer = new StateFileWriter(store, LogFreezer.forCopy(store.getStateStore()));
+        StateFileWriter writer = new StateFileWriter(store, StateFreezer.forCopy(store.getStateStore()));
         for (int index = 0; index < nodes.size(); index++) {
-            writer.writeNode(Integer.toString(index), nodes.get(index), /* complete= */ true, _ -> false);
-            nodes.get(index).getSchedule().invalidateDeltas();
+            switch (nodes.get(index)) {
+                case KeyedNode keyed -> writer.writeNode(Integer.toString(index), keyed);
+                case SnapshotNode node -> {
+                    writer.writeNode(Integer.toString(index), node, /* complete= */ true, _ -> false);
+                    node.getSchedule().invalidateDeltas();
+                }
+            }
         }
         return writer.finishSection();
     }
@@ -86,7 +100,13 @@ public final class StateFileWriter {
         target.writeInt(contentLength);
     }
 
-    private void writeNode(String name, StatefulNode node, boolean complete, Predicate<ColdPage> isInPreviousFile) {
+    private void writeNode(String name, KeyedNode node) {
+        List<ByteSlice> parts = node.freezeState(freezer);
+        addEntry(name, HEADER, parts.getFirst());
+        addEntry(name, LOGS, parts.getLast());
+    }
+
+    private void writeNode(String name, SnapshotNode node, boolean complete, Predicate<ColdPage> isInPreviousFile) {
         boolean delta = !complete && node.getSchedule().isDeltaPossible();
         ByteSlice state = node.tryWriteState(delta ? StatefulOperator::writeDelta : StatefulOperator::writeSnapshot);
         if (state == null) {
@@ -98,7 +118,10 @@ public final class StateFileWriter {
         addEntry(name, delta ? DELTA : SNAPSHOT, state);
         List<StateLog> logs = node.getInstance().listLogs();
         if (!logs.isEmpty()) {
-            addEntry(name, LOGS, freezer.freezeLogs(logs));
+            addEntry(
+                    name,
+                    LOGS,
+                    freezer.freezeSpaces(logs.stream().map(StateLog::getSpace).toList()));
         }
         ColdKeys coldKeys = node.getColdKeys();
         for (PrimitiveIterator.OfInt numbers = coldKeys.streamPageNumbers().iterator(); numbers.hasNext(); ) {
@@ -140,9 +163,9 @@ public final class StateFileWriter {
         return section;
     }
 
-    private static List<StatefulNode> sortBySize(List<StatefulNode> nodes) {
+    private static List<SnapshotNode> sortBySize(List<SnapshotNode> nodes) {
         return nodes.stream()
-                .sorted(Comparator.comparingLong(StatefulNode::getRetainedBytes).reversed())
+                .sorted(Comparator.comparingLong(SnapshotNode::getRetainedBytes).reversed())
                 .toList();
     }
 }

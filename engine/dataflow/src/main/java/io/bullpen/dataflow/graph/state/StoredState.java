@@ -3,9 +3,11 @@ package io.bullpen.dataflow.graph.state;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.memory.Page;
-import io.bullpen.state.LogRestorer;
+import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.state.MemoryExhaustedException;
 import io.bullpen.state.PageFile;
+import io.bullpen.state.StateRestorer;
+import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
 import java.util.HashMap;
 import java.util.List;
@@ -50,9 +52,10 @@ public final class StoredState {
     }
 
     /** Opens the logs of the last file, and returns the files that have their pages, by the numbers in the manifest. */
-    public SortedMap<Integer, PageFile> openLogs(StateStore store) {
-        LogRestorer restorer = new LogRestorer(store);
-        states.values().forEach(state -> state.openLogs(restorer));
+    public SortedMap<Integer, PageFile> openLogs(StateStore store, int shardIndex, int shardCount) {
+        StateRestorer restorer = new StateRestorer(store);
+        Map<StateSpace, StoredKeys> keysBySpace = new HashMap<>();
+        states.values().forEach(state -> state.openLogs(restorer, keysBySpace, shardIndex, shardCount));
         return restorer.getFiles();
     }
 
