@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FencingResult;
@@ -106,11 +107,6 @@ public final class KafkaLogService implements LogService {
     private final HttpRegistryTransport registryTransport;
     private final TableAccess tableAccess;
     private final PagePool pagePool = new PagePool();
-
-    /** At most one per writer. They are not virtual, because nothing would preempt them in favor of a session. */
-    private final Executor compressionThreads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("compression-", 0).factory());
-
     private final Set<BrokerSession> sessions = ConcurrentHashMap.newKeySet();
     private final Queue<BrokerSession> idleSessions = new ArrayBlockingQueue<>(MAX_IDLE_SESSION_COUNT);
     private final BrokerHealth health;
@@ -389,13 +385,13 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return openProducer(
                 "open the writer \"%s\"".formatted(transactionalId),
-                WRITER_BATCH_BYTES,
+new BatchEncoder(pagePool, compression, WRITER_BATCH_BYTES, CompressionPolicy::new),
                 retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
-                (session, encoder) -> new KafkaLogWriter(session, encoder, compressionThreads, transactionalId));
+                (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {
-        return openProducer("open an appender", APPENDER_BATCH_BYTES, retryPolicy, KafkaLogAppender::new);
+        return openProducer("open an appender", new BatchEncoder(pagePool, compression, APPENDER_BATCH_BYTES), retryPolicy, KafkaLogAppender::new);
     }
 
     /** Also closes every reader, writer and appender. */
@@ -425,13 +421,13 @@ public final class KafkaLogService implements LogService {
 
     private <P> CompletableFuture<P> openProducer(
             String action,
-            int maxBatchBytes,
+            BatchEncoder encoder,
             RetryPolicy policy,
             BiFunction<BrokerSession, BatchEncoder, P> constructor) {
         BrokerSession session = openSession(MemoryPool.NONE, policy);
         return session.submitOperation(
                         action,
-                        () -> constructor.apply(session, new BatchEncoder(pagePool, compression, maxBatchBytes)))
+                        () -> constructor.apply(session, encoder))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         session.close();

@@ -1,5 +1,6 @@
 package io.bullpen.kafka;
 
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -26,7 +27,6 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
     private final CommitFence fence;
     private final String commitAction;
-    private final Executor compressionThreads;
     private ProducerIdentity producer;
     private boolean epochUsed;
 
@@ -42,9 +42,8 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private CompletableFuture<?> preparation = CompletableFuture.allOf();
 
     /** Fences earlier writers. Runs on the session's thread. */
-    KafkaLogWriter(BrokerSession session, BatchEncoder encoder, Executor compressionThreads, String transactionalId) {
+    KafkaLogWriter(BrokerSession session, BatchEncoder encoder, String transactionalId) {
         super(session, encoder);
-        this.compressionThreads = compressionThreads;
         commitAction = "commit a transaction of \"%s\"".formatted(transactionalId);
         coordinator = new TransactionCoordinatorClient(session, transactionalId);
         fence = new CommitFence(session, coordinator);
@@ -64,10 +63,9 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
 
     /** The transaction begins meanwhile, which takes a replicated write. */
     @Override
-    public Write startWrite(List<RecordChunk> chunks, boolean commits) {
+    public Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue) {
         CompletableFuture<Void> copied = new CompletableFuture<>();
-        CompletableFuture<BatchSet> batches = CompletableFuture.supplyAsync(
-                        () -> encoder.encodeChunks(chunks), compressionThreads)
+        CompletableFuture<BatchSet> batches = encoder.encodeChunks(chunks, queue)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         copied.complete(null);

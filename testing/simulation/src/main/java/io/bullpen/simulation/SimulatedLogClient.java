@@ -1,5 +1,6 @@
 package io.bullpen.simulation;
 
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FencingResult;
@@ -351,6 +352,14 @@ final class SimulatedLogClient implements LogService {
                     .thenCompose(_ -> writeTransaction(copies))
                     .whenComplete(
                             (_, _) -> throttleEndMillis = simulator.getElapsedMillis() + log.drawThrottleMillis());
+        }
+
+        @Override
+        public Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue) {
+            CompletableFuture<List<RecordChunk>> copies = queue.submitItem(0, () -> copyChunks(chunks));
+            return new Write(
+                    CompletableFuture.allOf(copies),
+                    commits ? copies.thenCompose(this::commit) : copies.thenCompose(this::append));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogLoopback;
 import io.bullpen.environment.log.LogPartition;
@@ -19,7 +20,7 @@ public final class BatchLoopback implements LogLoopback {
     private final BatchEncoder encoder;
 
     public BatchLoopback(PagePool pool, CompressionType compression) {
-        encoder = new BatchEncoder(pool, compression, MAX_BATCH_BYTES);
+        encoder = new BatchEncoder(pool, compression, MAX_BATCH_BYTES, CompressionPolicy::new);
     }
 
     @Override

@@ -11,6 +11,9 @@ import java.util.Map;
 
 /** The batches of one commit or append, and the pooled memory that holds them until {@link #close}. */
 public final class BatchSet implements AutoCloseable {
+    /** A smaller batch takes no page for itself. */
+    private static final int MIN_PAGED_BYTES = 16 << 10;
+
     private final PagePool pool;
     private final List<ByteBuffer> buffers = new ArrayList<>();
     private final Map<LogPartition, Deque<OutgoingBatch>> batches = new LinkedHashMap<>();
@@ -24,13 +27,25 @@ public final class BatchSet implements AutoCloseable {
         return batches;
     }
 
-    ByteBuffer allocateBuffer(int byteCount) {
-        if (buffers.isEmpty() || buffers.getLast().remaining() < byteCount) {
-            buffers.add(pool.acquireBuffer(byteCount));
+    /** Any thread may call it. */
+    synchronized ByteBuffer allocateBuffer(int byteCount) {
+        if (buffers.isEmpty() && byteCount < MIN_PAGED_BYTES) {
+            return ByteBuffer.allocate(byteCount);
         }
-        ByteBuffer page = buffers.getLast();
+        ByteBuffer page = buffers.stream()
+                .filter(buffer -> buffer.remaining() >= byteCount)
+                .findFirst()
+                .orElseGet(() -> addBuffer(byteCount));
         int start = page.position();
         return page.position(start + byteCount).slice(start, byteCount);
+    }
+
+    private ByteBuffer addBuffer(int byteCount) {
+        ByteBuffer buffer = pool.acquireBuffer(byteCount);
+        if (buffer.isDirect()) {
+            buffers.add(buffer);
+        }
+        return buffer;
     }
 
     void addBatch(LogPartition partition, OutgoingBatch batch) {
@@ -38,8 +53,8 @@ public final class BatchSet implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        buffers.forEach(pool::releaseBuffer);
+    public synchronized void close() {
+        buffers.forEach(pool::releasePage);
         buffers.clear();
     }
 }

@@ -6,8 +6,8 @@ import java.util.Deque;
 
 /** Direct buffers that the writers of a process share. A socket sends them without another copy. Thread-safe. */
 public final class PagePool {
-    private static final int PAGE_BYTES = 1 << 20;
-    private static final int MAX_PAGE_COUNT = 64;
+    private static final int PAGE_BYTES = 4 << 20;
+    private static final int MAX_PAGE_COUNT = 16;
 
     private final Deque<ByteBuffer> freePages = new ArrayDeque<>();
     private int pageCount;
@@ -24,9 +24,7 @@ public final class PagePool {
         return freePages.pop().clear();
     }
 
-    synchronized void releaseBuffer(ByteBuffer buffer) {
-        if (buffer.isDirect()) {
-            freePages.push(buffer);
-        }
+    synchronized void releasePage(ByteBuffer page) {
+        freePages.push(page);
     }
 }

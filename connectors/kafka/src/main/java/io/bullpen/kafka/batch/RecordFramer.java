@@ -1,7 +1,9 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.data.ByteLines;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.lz4.RecordBlock;
 
 /**
  * Turns the bodies of {@link io.bullpen.data.EncodedRecords} into the records of one batch after another:
@@ -9,6 +11,8 @@ import io.bullpen.data.ByteWriter;
  * <pre>
  * | length: varint | attributes: 0 | timestamp delta: 0 | offset delta: varint | body | header count: 0 |
  * </pre>
+ *
+ * The first byte of the offset delta differs between all nearby records, so a record's entry in its block starts after that byte.
  */
 final class RecordFramer {
     /** A batch has at most 2^20 records of less than 2^27 bytes, so the two varints take 3 and 4 bytes at most. */
@@ -19,6 +23,9 @@ final class RecordFramer {
 
     /** The attributes, the timestamp delta and the header count. */
     private static final int FIXED_FIELD_BYTES = 3;
+
+    /** Up to this size, the length of a record takes at most two bytes. */
+    private static final int MAX_SHORT_BODY_BYTES = 8000;
 
     private int recordCount;
     private int byteCount;
@@ -42,38 +49,74 @@ final class RecordFramer {
     }
 
     /**
-     * Appends to {@code target} the leading records in {@code [start, end)} of {@code source} that are certain to fit
-     * in {@code maxBytes}, and returns the index after them.
+     * Appends to {@code block} at least one of the leading records in {@code [start, end)} of {@code source}, and returns the
+     * index after them. They take at most {@code maxBytes}, which must suffice for the first.
      */
-    int frameRecords(byte[] source, int start, int end, ByteWriter target, int maxBytes) {
-        byte[] bytes = target.reserve(maxBytes + ByteWriter.COPY_PADDING_BYTES);
-        int next = target.getLength();
-        int bodyLimit = next + maxBytes - MAX_FRAMING_BYTES;
-        int offsetDelta = recordCount;
-        int index = start;
-        while (index < end) {
-            int bodyBytes = ByteReader.getInt(source, index);
-            if (bodyBytes > bodyLimit - next) {
-                break;
-            }
-            next = putPreamble(bytes, next, bodyBytes, offsetDelta++);
-            next = ByteWriter.copyPadded(source, index + Integer.BYTES, bytes, next, bodyBytes);
-            index += Integer.BYTES + bodyBytes;
-            bytes[next++] = 0;
+    int frameRecords(byte[] source, int start, int end, RecordBlock block, int maxBytes) {
+        int firstLength = block.getLength();
+        int firstRecordCount = block.getRecordCount();
+        int index = frameShortRecords(source, start, end, block, block.reserveBytes(maxBytes), maxBytes);
+        if (index == start) {
+            index = frameRecord(source, start, block);
         }
-        recordCount = offsetDelta;
-        byteCount += next - target.getLength();
-        target.setLength(next);
+        recordCount += block.getRecordCount() - firstRecordCount;
+        byteCount += block.getLength() - firstLength;
         return index;
     }
 
-    /** Writes the fields before the body, and returns the index after them. */
-    private static int putPreamble(byte[] target, int index, int bodyBytes, int offsetDelta) {
-        int offsetDeltaBytes = offsetDelta < (1 << 6) ? 1 : offsetDelta < (1 << 13) ? 2 : 3;
-        int next = ByteWriter.putVarint(target, index, (long) FIXED_FIELD_BYTES + offsetDeltaBytes + bodyBytes);
-        int groups = ((offsetDelta << 1) & 0x7F) | ((offsetDelta << 2) & 0x7F00) | ((offsetDelta << 3) & 0x7F0000);
-        int continuationBits = 0x8080 >>> (Byte.SIZE * (3 - offsetDeltaBytes));
-        ByteWriter.putLong(target, next, (long) (groups | continuationBits) << Short.SIZE);
-        return next + Short.BYTES + offsetDeltaBytes;
+    /** Stops where the offset delta gets another byte, and at a record that is long or too close to the end of the array. */
+    private int frameShortRecords(byte[] source, int start, int end, RecordBlock block, byte[] target, int maxBytes) {
+        int deltaBytes = recordCount < (1 << 6) ? 1 : recordCount < (1 << 13) ? 2 : 3;
+        int continuationBits = 0x8080 >>> (Byte.SIZE * (3 - deltaBytes));
+        int[] entries = block.getEntries();
+        int entry = block.getRecordCount();
+        int firstDelta = recordCount - entry;
+        int endEntry = (1 << (7 * deltaBytes - 1)) - firstDelta;
+        int next = block.getLength();
+        int targetLimit = next + maxBytes - MAX_FRAMING_BYTES;
+        int sourceLimit = Math.min(end, source.length - ByteLines.LINE_BYTES);
+        int index = start;
+        for (; entry < endEntry && index < sourceLimit; entry++) {
+            int bodyBytes = ByteReader.getInt(source, index);
+            int body = index + Integer.BYTES;
+            if (((MAX_SHORT_BODY_BYTES - bodyBytes) | (targetLimit - next - bodyBytes) | (sourceLimit - body - bodyBytes))
+                    < 0) {
+                break;
+            }
+            int length = (FIXED_FIELD_BYTES + deltaBytes + bodyBytes) << 1;
+            int secondByteCount = (0x7F - length) >>> 31;
+            ByteWriter.putInt(target, next, length + (length & ~0x7F) + (secondByteCount << 7));
+            next += 3 + secondByteCount;
+            int delta = (firstDelta + entry) << 1;
+            delta += delta & ~0x7F;
+            ByteWriter.putInt(target, next, (delta + (delta & ~0x7FFF)) | continuationBits);
+            entries[entry] = RecordBlock.toEntry(next + 1, source[body]);
+            next += deltaBytes;
+            ByteLines.copyLine(source, body, target, next);
+            for (int copied = ByteLines.LINE_BYTES; copied < bodyBytes; copied += ByteLines.LINE_BYTES) {
+                ByteLines.copyLine(source, body + copied, target, next + copied);
+            }
+            next += bodyBytes;
+            target[next++] = 0;
+            index = body + bodyBytes;
+        }
+        block.setSize(entry, next);
+        return index;
+    }
+
+    private int frameRecord(byte[] source, int start, RecordBlock block) {
+        int bodyBytes = ByteReader.getInt(source, start);
+        int body = start + Integer.BYTES;
+        byte[] target = block.reserveBytes(0);
+        int deltaBytes = ByteWriter.putVarint(target, block.getLength(), recordCount) - block.getLength();
+        int next = ByteWriter.putVarint(target, block.getLength(), (long) FIXED_FIELD_BYTES + deltaBytes + bodyBytes);
+        target[next++] = 0;
+        target[next++] = 0;
+        block.getEntries()[block.getRecordCount()] = RecordBlock.toEntry(next + 1, source[body]);
+        next = ByteWriter.putVarint(target, next, recordCount);
+        System.arraycopy(source, body, target, next, bodyBytes);
+        target[next + bodyBytes] = 0;
+        block.setSize(block.getRecordCount() + 1, next + bodyBytes + 1);
+        return body + bodyBytes;
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.kafka.ThreadPerItemQueue;
+import io.bullpen.data.lz4.CompressionPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -81,6 +83,27 @@ class BatchEncoderTest {
         assertThat(encodeAndVerify(values, 1000)).hasSizeGreaterThan(2);
     }
 
+    /** Covers each size of the offset delta and of the length, and records at the ends of arrays and blocks. */
+    @ParameterizedTest
+    @CsvSource({"0, 300000", "20, 300000", "70, 100000", "300, 30000", "9000, 1000"})
+    void buildsBatchesOfSimilarRecordsInParallel(int maxLength, int count) {
+        Random random = new Random(maxLength);
+        List<ByteBuffer> values = createValues(count, _ -> {
+            byte[] value = new byte[maxLength - random.nextInt(maxLength / 4 + 1)];
+            for (int index = 0; index < value.length; index++) {
+                value[index] = (byte) (random.nextInt(12) == 0 ? random.nextInt() : index);
+            }
+            return ByteBuffer.wrap(value);
+        });
+        BatchEncoder encoder =
+                new BatchEncoder(new PagePool(), CompressionType.LZ4, 200 << 10, CompressionPolicy::new);
+
+        BatchSet batches = encoder.encodeChunks(createChunks(values, 777), new ThreadPerItemQueue())
+                .join();
+
+        assertThat(verifyBatches(batches, values)).hasSizeGreaterThan(1).allMatch(size -> size < 201 << 10);
+    }
+
     @Test
     void writesBatchesThatACursorSkipsOrReadsSeparately() {
         int batchRecordCount = 600;
@@ -121,27 +144,37 @@ class BatchEncoderTest {
                 .toList();
     }
 
-    /** Checks that Kafka's decoder returns {@code values}, and returns the size of each batch. */
     private static List<Integer> encodeAndVerify(List<ByteBuffer> values, int recordsPerChunk) {
-        List<RecordChunk> chunks = values.stream()
-                .gather(Gatherers.windowFixed(recordsPerChunk))
-                .map(BatchEncoderTest::createChunk)
-                .toList();
+        BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10);
+        return verifyBatches(encoder.encodeChunks(createChunks(values, recordsPerChunk)), values);
+    }
+
+    /** Checks that Kafka's decoder returns {@code values} at consecutive offsets, and returns the size of each batch. */
+    private static List<Integer> verifyBatches(BatchSet encoded, List<ByteBuffer> values) {
         List<ByteBuffer> decoded = new ArrayList<>();
         List<Integer> batchSizes = new ArrayList<>();
-        try (BatchSet encoded =
-                new BatchEncoder(new PagePool(), CompressionType.LZ4, 1000 << 10).encodeChunks(chunks)) {
+        try (encoded) {
             for (OutgoingBatch batch :
                     Objects.requireNonNull(encoded.getBatches().get(PARTITION))) {
                 batchSizes.add(batch.buffer().limit());
-                batch.sealRecords(new ProducerIdentity(null, 1, (short) 0, false), 0)
-                        .records()
-                        .forEach(record -> decoded.add(record.value()));
+                int firstIndex = decoded.size();
+                for (var record : batch.sealRecords(new ProducerIdentity(null, 1, (short) 0, false), 0)
+                        .records()) {
+                    assertThat(record.offset()).isEqualTo(decoded.size() - firstIndex);
+                    decoded.add(record.value());
+                }
             }
         }
         assertThat(decoded).isEqualTo(values);
         assertThat(batchSizes).allMatch(size -> size < DEFAULT_MAX_MESSAGE_BYTES);
         return batchSizes;
+    }
+
+    private static List<RecordChunk> createChunks(List<ByteBuffer> values, int recordsPerChunk) {
+        return values.stream()
+                .gather(Gatherers.windowFixed(recordsPerChunk))
+                .map(BatchEncoderTest::createChunk)
+                .toList();
     }
 
     private static RecordChunk createChunk(List<ByteBuffer> values) {

@@ -1,5 +1,6 @@
 package io.bullpen.environment.log;
 
+import io.bullpen.environment.WorkQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +22,10 @@ public interface LogWriter extends AutoCloseable {
     CompletableFuture<Map<LogPartition, OffsetRange>> commit(List<RecordChunk> chunks);
 
     /**
-     * Is {@link #commit} if {@code commits}, and otherwise {@link #append}, but may copy and compress on another thread. No
+     * Is {@link #commit} if {@code commits}, and otherwise {@link #append}, but copies and compresses in items of {@code queue}. No
      * other call may follow before the write has ended.
      */
-    default Write startWrite(List<RecordChunk> chunks, boolean commits) {
-        return new Write(CompletableFuture.allOf(), commits ? commit(chunks) : append(chunks));
-    }
+    Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue);
 
     /** Commits a transaction without records, which extends {@code partition} by one offset. No byte quota delays it. */
     CompletableFuture<Void> commitMarker(LogPartition partition);

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.sink;
 
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -43,6 +44,7 @@ public final class TransactionalSink implements TaskSink {
     private final TaskId id;
     private final Namespace namespace;
     private final Scope scope;
+    private final WorkQueue workQueue;
     private final long maxPendingBytes;
     private final Map<TaskMetric, Long> metrics = new EnumMap<>(TaskMetric.class);
     private final List<LogWriter> writers;
@@ -83,6 +85,7 @@ public final class TransactionalSink implements TaskSink {
             TaskId id,
             Namespace namespace,
             Scope scope,
+            WorkQueue workQueue,
             List<LogWriter> writers,
             Position start,
             long maxPendingBytes,
@@ -91,6 +94,7 @@ public final class TransactionalSink implements TaskSink {
         this.id = id;
         this.namespace = namespace;
         this.scope = scope;
+        this.workQueue = workQueue;
         this.maxPendingBytes = maxPendingBytes;
         this.writers = List.copyOf(writers);
         this.schedule = schedule;
@@ -258,7 +262,7 @@ public final class TransactionalSink implements TaskSink {
         if (commits) {
             part.add(progress);
         }
-        LogWriter.Write write = writers.get(writerIndex).startWrite(part, commits);
+        LogWriter.Write write = writers.get(writerIndex).startWrite(part, commits, workQueue);
         scope.whenDone(write.copied(), _ -> pages.forEach(Page::release));
         return commits ? write.written() : write.written().thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
     }

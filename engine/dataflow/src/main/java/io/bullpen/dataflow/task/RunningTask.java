@@ -77,6 +77,7 @@ final class RunningTask {
                 task.id(),
                 host.getNamespace(),
                 scope,
+                host.getWorkQueue(task.id()),
                 outputWriters,
                 start,
                 2 * maxStepBytes,

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.sink;
 
+import io.bullpen.environment.WorkPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -220,6 +221,7 @@ class TransactionalSinkTest {
                 new TaskId(1, 1, 0),
                 NAMESPACE,
                 new Scope(process.createThread(), failures::add),
+                new WorkPool(List.of(process.createThread())).createQueue(WorkPool.FOREGROUND_WEIGHT),
                 WRITER_IDS.stream()
                         .map(id -> simulator.awaitResult(client.openWriter(id)))
                         .toList(),
