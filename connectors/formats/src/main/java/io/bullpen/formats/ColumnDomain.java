@@ -19,9 +19,9 @@ final class ColumnDomain {
     final int safeIntegerDigits;
 
     /** The inclusive range of an integer, or of an unscaled decimal that fits a word. */
-    private final long minimum;
+    final long minimum;
 
-    private final long maximum;
+    final long maximum;
 
     ColumnDomain(Column column) {
         this.column = column;

@@ -42,6 +42,11 @@ public final class Digits {
         return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
     }
 
+    /** Returns {@code value} followed by the 1 to 8 digits in the low bytes of {@code word}. */
+    static long appendDigits(long value, long word, int digitCount) {
+        return value * Decimals.getPowerOfTen(digitCount) + parseLeadingDigits(word, digitCount);
+    }
+
     /** Writes a non-negative value without leading zeros, and returns the index after it. */
     static int putNumber(byte[] target, int index, long value) {
         return value < GROUP

@@ -87,6 +87,21 @@ public final class EpochUnit {
         return epoch == 0 ? 0 : convertInteger(epoch);
     }
 
+    /** Returns the epochs that {@link #convertEpoch} merely multiplies. There are none if it truncates. */
+    WordRange findPlainRange() {
+        return resolutionNanos > unitNanos
+                ? new WordRange(1, 0, unitNanos)
+                : new WordRange(
+                        firstPlausibleNanos == 0 ? minEpoch : Math.ceilDiv(firstPlausibleNanos, unitNanos),
+                        maxEpoch,
+                        unitNanos);
+    }
+
+    /** Returns true if {@link #convertInstant} accepts {@code epochSecond} in every unit. */
+    static boolean isOrdinarySecond(long epochSecond) {
+        return epochSecond >= FIRST_SECOND && epochSecond < END_SECOND;
+    }
+
     private long convertInteger(long epoch) throws InvalidRecordException {
         if (epoch < minEpoch || epoch > maxEpoch) {
             throw createRangeError(epoch);
@@ -95,7 +110,7 @@ public final class EpochUnit {
     }
 
     public long convertInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
-        if (epochSecond < FIRST_SECOND || epochSecond >= END_SECOND) {
+        if (!isOrdinarySecond(epochSecond)) {
             checkResultInstant(epochSecond, nanoOfSecond);
         }
         return truncateNanos(epochSecond * NANOS_PER_SECOND + nanoOfSecond);

@@ -206,7 +206,7 @@ public final class FieldReader {
             if (digitCount == 0 || digitCount == Long.BYTES || source[next + digitCount] == '.') {
                 return -1;
             }
-            value = value * Decimals.getPowerOfTen(digitCount) + Digits.parseLeadingDigits(word, digitCount);
+            value = Digits.appendDigits(value, word, digitCount);
             next += digitCount;
             integerDigits += hasPoint ? 0 : digitCount;
             missingDigits -= hasPoint ? digitCount : 0;
@@ -248,6 +248,23 @@ public final class FieldReader {
         }
     }
 
+    PendingStrings getStrings() {
+        return Objects.requireNonNull(strings);
+    }
+
+    TimestampParser getTimestampParser() {
+        return timestamps;
+    }
+
+    /** Undoes what a scan has stored in {@code row}, as far as a parser would not replace it. */
+    void clearRow(int row) {
+        clearNull(row);
+        target.setWide(row, 0, 0);
+        if (strings != null) {
+            strings.clearString(row - firstRow);
+        }
+    }
+
     /** Starts {@code rowCount} rows, none of which is NULL until it is marked. */
     void beginRows(Vector column, int newFirstRow, int rowCount) {
         target = column;
@@ -274,6 +291,9 @@ public final class FieldReader {
         words = target.getWords();
         if (target.hasMarks()) {
             Arrays.fill(target.useMarks(), reservedEnd, endRow, Vector.PRESENT);
+        }
+        if (target.isWide()) {
+            Arrays.fill(target.getHighBits(), reservedEnd, endRow, 0);
         }
         if (strings != null) {
             strings.ensureCapacity(endRow - firstRow);

@@ -12,6 +12,11 @@ public final class InvalidRecordException extends Exception {
         return new InvalidRecordException(value + " is out of range for " + type);
     }
 
+    /** Fails a record of a {@link RecordScan}, which discards the reason. */
+    public static InvalidRecordException ofOtherLayout() {
+        return new InvalidRecordException("the record has another layout");
+    }
+
     /** Returns {@code index + byteCount}, which must be in {@code [index, end]}. */
     public static int checkLength(int index, int end, long byteCount) throws InvalidRecordException {
         if (byteCount < 0 || byteCount > end - index) {

@@ -115,7 +115,12 @@ public final class NumberParser {
         if (compact && isExactDouble(significand, exponent)) {
             return toDouble(getUnscaled(), getScale());
         }
-        return NumberInput.parseDouble(copyCharacters(source), 0, end - start, true);
+        double quotient = compact && significand > 0 && exponent <= 0 && exponent >= -DecimalDoubles.MAX_SCALE
+                ? DecimalDoubles.tryDivide(significand, -exponent)
+                : Double.NaN;
+        return Double.isNaN(quotient)
+                ? NumberInput.parseDouble(copyCharacters(source), 0, end - start, true)
+                : negative ? -quotient : quotient;
     }
 
     BigDecimal toBigDecimal(byte[] source) throws InvalidRecordException {
@@ -157,7 +162,7 @@ public final class NumberParser {
                     : ByteReader.getPartialLong(source, index, limit - index);
             count = Digits.countLeadingDigits(word);
             if (count > 0) {
-                value = value * Decimals.getPowerOfTen(count) + Digits.parseLeadingDigits(word, count);
+                value = Digits.appendDigits(value, word, count);
             }
             index += count;
         } while (count == Long.BYTES);

@@ -44,6 +44,19 @@ final class PendingStrings {
         }
     }
 
+    long[] getHeads() {
+        return heads;
+    }
+
+    long[] getKeys() {
+        return keys;
+    }
+
+    void clearString(int index) {
+        heads[index] = 0;
+        keys[index] = ShortStringCache.ABSENT;
+    }
+
     /** Validates the UTF-8 text in {@code [start, end)}, and makes it the string of the value at {@code index}. */
     void setString(int index, byte[] source, int start, int end) throws InvalidRecordException {
         int length = end - start;

@@ -46,7 +46,9 @@ public final class RecordDecoder {
 
     private @Nullable RecordCursor cursor;
     private int cursorPartition;
-    private int parsedCount;
+
+    /** The index of the cursor's record among the current values. */
+    private int cursorIndex;
     /** Keeps frequent problems from making each record be decoded in many batches. */
     private int batchLimit = RecordValues.CAPACITY;
 
@@ -77,7 +79,7 @@ public final class RecordDecoder {
                 table,
                 legacy ? history.withLenientEnd(null) : history,
                 readers,
-                parser -> metadata.length == 0 ? parser : addMetadata(parser));
+                parser -> metadata.length == 0 ? parser : new MetadataParser(parser));
         lastRows = rows;
         addition = history.additions().reversed().stream()
                 .filter(each -> each.firstIndex() < readers.size())
@@ -149,9 +151,9 @@ public final class RecordDecoder {
         values.clearUnreadableValues(MAX_VALUE_BYTES);
         cursor = record;
         cursorPartition = partition;
-        parsedCount = 0;
+        cursorIndex = 0;
         rows.decodeRows(values, columns, firstRow);
-        record.rewind(Math.max(0, parsedCount - 1));
+        record.rewind(cursorIndex);
         cursor = null;
         if (rowNumberIndex >= 0 || !computedColumns.isEmpty()) {
             completeRows(columns, firstRow);
@@ -174,19 +176,6 @@ public final class RecordDecoder {
         return values.computeMeanLength();
     }
 
-    private RecordParser addMetadata(RecordParser valueParser) {
-        return (source, start, end, row) -> {
-            RecordCursor record = Objects.requireNonNull(cursor);
-            if (parsedCount++ > 0) {
-                record.advance();
-            }
-            valueParser.parseRecord(source, start, end, row);
-            for (MetadataReader reader : metadata) {
-                reader.readRecord(cursorPartition, record, row);
-            }
-        };
-    }
-
     private void completeRows(Vector[] columns, int firstRow) {
         validRows.clear();
         recordIndexes.clear();
@@ -206,6 +195,50 @@ public final class RecordDecoder {
                 if (problem != null) {
                     rows.setProblem(recordIndexes.getInt(i), problem);
                 }
+            }
+        }
+    }
+
+    /** Adds the METADATA columns to those of a record's value. */
+    private final class MetadataParser implements RecordParser {
+        private final RecordParser valueParser;
+
+        MetadataParser(RecordParser valueParser) {
+            this.valueParser = valueParser;
+        }
+
+        @Override
+        public void parseRecord(byte[] source, int start, int end, int row) throws InvalidRecordException {
+            valueParser.parseRecord(source, start, end, row);
+            readMetadata(rows.getParsedIndex(), row);
+        }
+
+        @Override
+        public boolean tryScanRecords(RecordScan scan, boolean expectsNewLayout) {
+            if (!valueParser.tryScanRecords(scan, expectsNewLayout)) {
+                return false;
+            }
+            for (int index = 0; index < scan.getCount(); index++) {
+                try {
+                    readMetadata(index, scan.getRow(index));
+                } catch (InvalidRecordException _) {
+                    scan.failRecord(index);
+                }
+            }
+            return true;
+        }
+
+        private void readMetadata(int index, int row) throws InvalidRecordException {
+            RecordCursor record = Objects.requireNonNull(cursor);
+            if (index < cursorIndex) {
+                record.rewind(cursorIndex - index);
+                cursorIndex = index;
+            }
+            for (; cursorIndex < index; cursorIndex++) {
+                record.advance();
+            }
+            for (MetadataReader reader : metadata) {
+                reader.readRecord(cursorPartition, record, row);
             }
         }
     }

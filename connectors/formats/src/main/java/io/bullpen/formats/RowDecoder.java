@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * decoder never throws on bad input, and belongs to one thread.
  */
 public final class RowDecoder {
+    /** Fewer records do not repay the start of a loop for each field. */
+    private static final int MIN_SCANNED_COUNT = 4;
+
+    private static final int MAX_PAUSE_CALLS = 255;
+
     private final RecordParser parser;
+    private final RecordScan scan = new RecordScan();
     private final FieldReader[] readers;
     private final ArrayReader[] arrays;
     /** The readers of the columns that have one value in all rows of a record. */
@@ -34,6 +40,14 @@ public final class RowDecoder {
     private final RecordValues singleValue = new RecordValues();
     /** The index after the last problem. */
     private int problemEnd;
+
+    /** Doubles with each scan in which most records fail, and is otherwise 0. Half as many calls then omit the scan. */
+    private int pauseCallCount;
+
+    private int unscannedCallCount;
+
+    /** The index of the value that the parser has been given. */
+    private int parsedIndex;
 
     private RowDecoder(
             RecordParser parser,
@@ -141,15 +155,42 @@ public final class RowDecoder {
         return getProblem(0);
     }
 
+    int getParsedIndex() {
+        return parsedIndex;
+    }
+
     void setProblem(int index, String problem) {
         problems[index] = problem;
         problemEnd = Math.max(problemEnd, index + 1);
     }
 
     private void parseRecords(RecordValues values, int firstRow) {
+        if (values.getCount() >= MIN_SCANNED_COUNT && --unscannedCallCount < 0 && tryScanRecords(values, firstRow)) {
+            return;
+        }
         for (int i = 0; i < values.getCount(); i++) {
             parseRecord(values, i, firstRow + i);
         }
+    }
+
+    private boolean tryScanRecords(RecordValues values, int firstRow) {
+        boolean scanned = scan.tryBegin(values, firstRow) && parser.tryScanRecords(scan, pauseCallCount > 0);
+        int failedCount = scanned ? parseFailedRecords(values, firstRow) : values.getCount();
+        pauseCallCount = 2 * failedCount > values.getCount() ? Math.min(2 * pauseCallCount + 1, MAX_PAUSE_CALLS) : 0;
+        unscannedCallCount = pauseCallCount / 2;
+        return scanned;
+    }
+
+    private int parseFailedRecords(RecordValues values, int firstRow) {
+        int failedCount = 0;
+        for (int i = scan.findIncomplete(0); i < values.getCount(); i = scan.findIncomplete(i + 1)) {
+            for (FieldReader reader : readers) {
+                reader.clearRow(firstRow + i);
+            }
+            parseRecord(values, i, firstRow + i);
+            failedCount++;
+        }
+        return failedCount;
     }
 
     private void parseRecordsWithArrays(RecordValues values, int firstRow) {
@@ -172,6 +213,7 @@ public final class RowDecoder {
     }
 
     private void parseRecord(RecordValues values, int index, int row) {
+        parsedIndex = index;
         int start = values.getOffset(index);
         try {
             parser.parseRecord(values.getArray(), start, start + values.getLength(index), row);

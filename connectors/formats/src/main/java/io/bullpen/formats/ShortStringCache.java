@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.StringDictionary;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,17 @@ final class ShortStringCache {
     /** Returns the positive key of a string of {@code length} bytes. */
     static long toKey(long tailBytes, int length) {
         return tailBytes | ((length + 1L) << LENGTH_SHIFT);
+    }
+
+    /** Returns the head of the string at {@code start}, which at least 16 bytes must follow. */
+    static long readHead(byte[] source, int start, int length) {
+        return ByteReader.getLong(source, start) & ((Long.BYTES - 1 - length) >> 31);
+    }
+
+    /** Is {@link #readHead} for the key. */
+    static long readKey(byte[] source, int start, int length) {
+        long tail = ByteReader.getLong(source, start + (length & Long.BYTES));
+        return toKey(tail & ((1L << (Byte.SIZE * length)) - 1), length);
     }
 
     static int getLength(long key) {

@@ -59,6 +59,20 @@ final class TimestampParser {
         return unit.convertInstant(second, nanoOfSecond);
     }
 
+    /** Returns true if all times in the last minute are valid. */
+    boolean hasOrdinaryMinute() {
+        return EpochUnit.isOrdinarySecond(cachedEpochSecond);
+    }
+
+    /** Returns eight bytes of the text of the last minute. */
+    long getMinuteWord(int offset) {
+        return ByteReader.getLong(cachedMinute, offset);
+    }
+
+    long getMinuteNanos() {
+        return cachedEpochSecond * EpochUnit.NANOS_PER_SECOND;
+    }
+
     private void cacheMinute(byte[] text) throws InvalidRecordException {
         long epochDay = readDate(text);
         checkSyntax(trySkip(text, 'T') || trySkip(text, ' '), text);

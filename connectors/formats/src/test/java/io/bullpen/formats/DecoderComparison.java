@@ -35,7 +35,8 @@ final class DecoderComparison {
 
     private final Random random = new Random(1);
     private final StreamTable table;
-    private final RowDecoder decoder;
+    private final SchemaHistory history;
+    private RowDecoder decoder;
     private final SourceDecoder reference;
 
     DecoderComparison(StreamTable table) {
@@ -44,12 +45,8 @@ final class DecoderComparison {
 
     DecoderComparison(StreamTable table, SchemaHistory history) {
         this.table = table;
-        decoder = RowDecoder.create(
-                table,
-                history,
-                RowDecoder.createReaders(
-                        table.columns(), table.timestampUnitNanos(), _ -> history.isLegacyRecord(0, 0)),
-                parser -> parser);
+        this.history = history;
+        decoder = createDecoder();
         reference = new SourceDecoder(table, history);
         vectors = RandomRows.createVectors(table.columns(), 1 + RecordValues.CAPACITY);
     }
@@ -122,6 +119,12 @@ final class DecoderComparison {
                 return random.nextBoolean() ? record : mutateRecord(record, random);
             });
         }
+        // A decoder scans only while most records are valid and have one layout.
+        for (int batch = 0; batch < 20; batch++) {
+            byte[] record = records.get(batch / 5 % records.size());
+            decoder = createDecoder();
+            compareManyRecords(() -> random.nextInt(3) > 0 ? record : mutateRecord(record, random));
+        }
     }
 
     void compareManyRecords(Supplier<byte[]> recordSource) {
@@ -141,6 +144,15 @@ final class DecoderComparison {
         for (int i = 0, row = 1; i < records.size(); row += decoder.getRowCount(i++)) {
             assertRows(records.get(i), i, row);
         }
+    }
+
+    private RowDecoder createDecoder() {
+        return RowDecoder.create(
+                table,
+                history,
+                RowDecoder.createReaders(
+                        table.columns(), table.timestampUnitNanos(), _ -> history.isLegacyRecord(0, 0)),
+                parser -> parser);
     }
 
     private void assertRows(byte[] record, int index, int firstRow) {

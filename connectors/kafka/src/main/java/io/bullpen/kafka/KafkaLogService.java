@@ -1,7 +1,7 @@
 package io.bullpen.kafka;
 
-import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogAppender;
@@ -47,8 +47,6 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -385,13 +383,17 @@ public final class KafkaLogService implements LogService {
     public CompletableFuture<LogWriter> openWriter(String transactionalId) {
         return openProducer(
                 "open the writer \"%s\"".formatted(transactionalId),
-new BatchEncoder(pagePool, compression, WRITER_BATCH_BYTES, CompressionPolicy::new),
+                new BatchEncoder(pagePool, compression, WRITER_BATCH_BYTES, CompressionPolicy::new),
                 retryPolicy.withPropagationTimeout(WRITER_PROPAGATION_TIMEOUT),
                 (session, encoder) -> new KafkaLogWriter(session, encoder, transactionalId));
     }
 
     public CompletableFuture<LogAppender> openAppender() {
-        return openProducer("open an appender", new BatchEncoder(pagePool, compression, APPENDER_BATCH_BYTES), retryPolicy, KafkaLogAppender::new);
+        return openProducer(
+                "open an appender",
+                new BatchEncoder(pagePool, compression, APPENDER_BATCH_BYTES),
+                retryPolicy,
+                KafkaLogAppender::new);
     }
 
     /** Also closes every reader, writer and appender. */
@@ -425,9 +427,7 @@ new BatchEncoder(pagePool, compression, WRITER_BATCH_BYTES, CompressionPolicy::n
             RetryPolicy policy,
             BiFunction<BrokerSession, BatchEncoder, P> constructor) {
         BrokerSession session = openSession(MemoryPool.NONE, policy);
-        return session.submitOperation(
-                        action,
-                        () -> constructor.apply(session, encoder))
+        return session.submitOperation(action, () -> constructor.apply(session, encoder))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         session.close();

@@ -186,7 +186,8 @@ class KafkaLogServiceTest {
 
         for (String value : values) {
             RecordChunk chunk = encodeValues(partition, List.of(value));
-            LogWriter.Write write = writer.startWrite(List.of(chunk), value.equals(values.getLast()), new ThreadPerItemQueue());
+            LogWriter.Write write =
+                    writer.startWrite(List.of(chunk), value.equals(values.getLast()), new ThreadPerItemQueue());
             write.copied().join();
             Arrays.fill(chunk.records().array(), (byte) 0);
             write.written().join();

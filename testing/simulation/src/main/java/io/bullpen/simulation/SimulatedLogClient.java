@@ -1,8 +1,8 @@
 package io.bullpen.simulation;
 
-import io.bullpen.environment.WorkQueue;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogException;

@@ -1,12 +1,14 @@
 package io.bullpen.formats.avro;
 
+import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.FieldReader;
+import io.bullpen.formats.GuardedScan;
 import io.bullpen.formats.InvalidRecordException;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Reads the branch of a union of null and one other type, whose steps follow this one. */
-public final class PresenceStep extends AvroStep {
+public final class PresenceStep extends AvroStep implements DecodeStep.Guard {
     private final int valueBranch;
     private final FieldReader[] readers;
     private final int guardedCount;
@@ -28,7 +30,18 @@ public final class PresenceStep extends AvroStep {
         return guardedCount;
     }
 
-    public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    @Override
+    public String getMethodName() {
+        return "parseField";
+    }
+
+    @Override
+    public GuardedScan.Markers getMarkers() {
+        return new GuardedScan.Markers(2 * valueBranch, 2 - 2 * valueBranch, List.of(readers));
+    }
+
+    @Override
+    public int parseField(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return index < end && source[index] == 2 * valueBranch ? index + 1 : readAnyBranch(source, index, end, row);
     }
 

@@ -5,9 +5,11 @@ import static io.bullpen.formats.InvalidRecordException.checkLength;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.formats.BinaryKernels;
 import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import java.nio.charset.StandardCharsets;
 import org.apache.avro.Schema;
 
@@ -59,6 +61,24 @@ public final class ScalarStep extends AvroStep {
     @Override
     public InvalidRecordException describeProblem(InvalidRecordException cause) {
         return cause.addSubject(reader.getSubject());
+    }
+
+    @Override
+    protected RecordScan.Kernel createKernel() {
+        TypeKind kind = reader.getColumn().type().kind();
+        return switch (getMethodName()) {
+            case "readBoolean" -> BinaryKernels.createBooleanKernel(reader);
+            case "readTimestamp" -> BinaryKernels.createEpochKernel(reader, unit);
+            case "readBigint", "readInteger" ->
+                reader.getColumn().type().isInteger()
+                        ? BinaryKernels.createIntegerKernel(reader, /* zigzag= */ true)
+                        : RecordScan.Kernel.NONE;
+            case "readDouble" ->
+                kind == TypeKind.DOUBLE ? BinaryKernels.createDoubleKernel(reader) : RecordScan.Kernel.NONE;
+            case "readString" -> BinaryKernels.createStringKernel(reader, BinaryKernels.ZIGZAG_LENGTH_SHIFT);
+            case "readDecimal" -> BinaryKernels.createDecimalKernel(reader);
+            default -> RecordScan.Kernel.NONE;
+        };
     }
 
     public int readBoolean(byte[] source, int index, int end, int row) throws InvalidRecordException {

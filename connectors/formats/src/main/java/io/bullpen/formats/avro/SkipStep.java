@@ -2,7 +2,9 @@ package io.bullpen.formats.avro;
 
 import static io.bullpen.formats.InvalidRecordException.checkLength;
 
+import io.bullpen.formats.BinaryKernels;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -36,6 +38,15 @@ public final class SkipStep extends AvroStep {
     @Override
     public InvalidRecordException describeProblem(InvalidRecordException cause) {
         return cause.addSubject("a field of type " + schema.getName());
+    }
+
+    @Override
+    protected RecordScan.Kernel createKernel() {
+        return switch (getMethodName()) {
+            case "skipVarint" -> BinaryKernels.createVarintSkipper();
+            case "skipBytes" -> BinaryKernels.createBytesSkipper();
+            default -> RecordScan.Kernel.NONE;
+        };
     }
 
     public int skipVarint(byte[] source, int index, int end, int row) throws InvalidRecordException {

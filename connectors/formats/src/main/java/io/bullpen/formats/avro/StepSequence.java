@@ -3,7 +3,9 @@ package io.bullpen.formats.avro;
 import io.bullpen.formats.DecodeRunner;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.RecordParser;
+import io.bullpen.formats.RecordScan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive values. */
 public final class StepSequence extends AvroStep implements RecordParser {
@@ -12,6 +14,7 @@ public final class StepSequence extends AvroStep implements RecordParser {
 
     private final AvroStep[] steps;
     private final DecodeRunner runner;
+    private RecordScan.@Nullable Step scanStep;
 
     StepSequence(List<AvroStep> steps) {
         this.steps = steps.toArray(AvroStep[]::new);
@@ -32,6 +35,20 @@ public final class StepSequence extends AvroStep implements RecordParser {
 
     public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
         return runner.runSteps(steps, source, index, end, row);
+    }
+
+    @Override
+    protected RecordScan.Step createScan() {
+        return createScan(List.of(steps));
+    }
+
+    @Override
+    public boolean tryScanRecords(RecordScan scan, boolean expectsNewLayout) {
+        if (scanStep == null) {
+            scanStep = createScan();
+        }
+        scanStep.scanFields(scan);
+        return true;
     }
 
     @Override

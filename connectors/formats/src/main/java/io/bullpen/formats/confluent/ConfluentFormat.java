@@ -9,6 +9,7 @@ import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.FieldType;
 import io.bullpen.formats.FieldWriter;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.PrefixedParser;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.formats.RecordParser;
 import io.bullpen.formats.Selection;
@@ -59,14 +60,18 @@ public abstract class ConfluentFormat implements RecordFormat {
     @Override
     public final RecordParser createParser(StreamTable table, SchemaHistory history, Selection selection) {
         Int2ObjectMap<RecordParser> parsers = new Int2ObjectOpenHashMap<>();
-        return (source, start, end, row) -> {
-            int id = readSchemaId(source, start, end);
-            RecordParser parser = parsers.get(id);
-            if (parser == null) {
-                parser = createBodyParser(getSchema(history, id), selection, history.isLenient());
-                parsers.put(id, parser);
+        return new PrefixedParser() {
+            @Override
+            protected RecordParser selectParser(byte[] source, int start, int end) throws InvalidRecordException {
+                int id = readSchemaId(source, start, end);
+                RecordParser parser = parsers.get(id);
+                if (parser == null) {
+                    parser = createBodyParser(getSchema(history, id), selection, history.isLenient());
+                    parsers.put(id, parser);
+                }
+                bodyStart = start + ID_END;
+                return parser;
             }
-            parser.parseRecord(source, start + ID_END, end, row);
         };
     }
 

@@ -3,7 +3,6 @@ package io.bullpen.formats.json;
 import io.bullpen.data.Column;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.FieldWriter;
-import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.formats.RecordParser;
 import io.bullpen.formats.Selection;
@@ -50,15 +49,6 @@ public final class JsonFormat implements RecordFormat {
     }
 
     private static RecordParser createParser(Selection selection) {
-        JsonScanner scanner = new JsonScanner();
-        JsonValueReader root = new JsonValueReader(scanner, selection, 0);
-        return (source, start, end, row) -> {
-            scanner.openRecord(source, start, end - start);
-            InvalidRecordException problem = root.readContainer(row);
-            scanner.closeRecord();
-            if (problem != null) {
-                throw problem;
-            }
-        };
+        return new JsonRecordParser(selection);
     }
 }

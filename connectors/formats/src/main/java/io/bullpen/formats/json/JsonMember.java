@@ -4,7 +4,9 @@ import io.bullpen.data.Hashing;
 import io.bullpen.data.TypeKind;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import io.bullpen.formats.Selection;
+import io.bullpen.formats.TextKernels;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,14 +67,36 @@ final class JsonMember {
         problem = reader.readValue(row);
     }
 
+    /** Returns true if {@link #offerValue} reads the first value with this name. */
+    boolean acceptsName(long nameHash) {
+        return nameHash == exactNameHash || ignoresCase || !member.step().exact();
+    }
+
+    /** Adds the value inside {@code depth} containers that starts with {@code firstByte}, as this member's only one. */
+    void describeValue(JsonLayout layout, int depth, byte firstByte) throws InvalidRecordException {
+        if (scalarReader != null) {
+            layout.addValue(
+                    depth, TextKernels.createValueKernel(scalarReader, firstByte), (source, start, end, row) -> {
+                        int next = tryReadScalar(source, start, end, row);
+                        return next >= 0 ? next : reader.parseField(source, start, end, row);
+                    });
+        } else if (!reader.tryDescribeObject(layout)) {
+            layout.addValue(depth, RecordScan.Kernel.NONE, reader::parseField);
+        }
+    }
+
+    void describeAbsence(JsonLayout layout) {
+        layout.addField(RecordScan.Kernel.NONE, reader::parseMissingField);
+    }
+
     boolean isScalarNamed(long nameHash) {
         return scalarReader != null && nameHash == exactNameHash;
     }
 
     /**
      * Stores the number or the unescaped ASCII string at {@code start} without the scanner, and returns the index after
-     * it. Returns -1 for any other value or a problem, which {@link #offerValue} then has to read. Requires {@link
-     * #isScalarNamed}.
+     * it. Returns -1 for any other value or a problem, which {@link #offerValue} then has to read. The member must be a column
+     * that takes strings.
      */
     int tryReadScalar(byte[] source, int start, int end, int row) {
         FieldReader target = Objects.requireNonNull(scalarReader);

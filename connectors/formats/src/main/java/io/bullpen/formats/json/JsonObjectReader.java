@@ -4,9 +4,13 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import io.bullpen.formats.Selection;
 import io.bullpen.formats.Utf8;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,31 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         return null;
     }
 
+    /** Adds the object at the scanner's position to {@code layout}. It fails if a name selects several members, or one again. */
+    void describeMembers(JsonLayout layout) throws InvalidRecordException {
+        Set<JsonMember> missingMembers = new LinkedHashSet<>(List.of(members));
+        for (boolean first = true; scanner.readMemberName(first); first = false) {
+            int code = findNameCode();
+            JsonMember[] candidates = code >= 0 ? membersByName[code] : NO_MEMBERS;
+            if (candidates.length > 1) {
+                throw InvalidRecordException.ofOtherLayout();
+            } else if (candidates.length == 0 || !candidates[0].acceptsName(hashName())) {
+                layout.addValue(depth, RecordScan.Kernel.NONE, this::skipValue);
+            } else if (missingMembers.remove(candidates[0])) {
+                candidates[0].describeValue(layout, depth, (byte) scanner.peekToken());
+            } else {
+                throw InvalidRecordException.ofOtherLayout();
+            }
+        }
+        missingMembers.forEach(member -> member.describeAbsence(layout));
+    }
+
+    private int skipValue(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        scanner.openValue(source, start, end);
+        scanner.readValue(depth);
+        return scanner.getIndex();
+    }
+
     private void readMembers(byte[] source, int end, int row) throws InvalidRecordException {
         int predictionIndex = 0;
         int index = scanner.getIndex();
@@ -103,13 +132,20 @@ final class JsonObjectReader implements JsonValueReader.ContainerReader {
         return scanner.getIndex();
     }
 
+    private int findNameCode() {
+        int length = scanner.getTextEnd() - scanner.getTextStart();
+        Utf8.foldCase(scanner.getTextBytes(), scanner.getTextStart(), length, foldedName.reserve(length));
+        return foldedNames.findCode(foldedName.getArray(), 0, length);
+    }
+
+    private long hashName() {
+        return Hashing.hashBytes(
+                scanner.getTextBytes(), scanner.getTextStart(), scanner.getTextEnd() - scanner.getTextStart());
+    }
+
     private void predictName(MemberPrediction prediction, int start) {
-        byte[] name = scanner.getTextBytes();
-        int nameStart = scanner.getTextStart();
-        int length = scanner.getTextEnd() - nameStart;
-        Utf8.foldCase(name, nameStart, length, foldedName.reserve(length));
-        int code = foldedNames.findCode(foldedName.getArray(), 0, length);
-        long nameHash = Hashing.hashBytes(name, nameStart, length);
+        int code = findNameCode();
+        long nameHash = hashName();
         boolean scalar = code >= 0 && membersByName[code].length == 1 && membersByName[code][0].isScalarNamed(nameHash);
         prediction.recordMember(
                 scanner.getSource(), start, scanner.getIndex(), code, nameHash, scalar ? membersByName[code][0] : null);

@@ -5,6 +5,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.NumberParser;
+import io.bullpen.formats.TextKernels;
 import io.bullpen.formats.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -41,16 +42,21 @@ final class JsonScanner {
     private int textEnd;
 
     void openRecord(byte[] bytes, int offset, int length) {
-        source = bytes;
-        recordStart = offset;
-        index = offset;
-        end = offset + length;
+        openValue(bytes, offset, offset + length);
         if (length >= BYTE_ORDER_MARK.length
                 && bytes[offset] < 0
                 && Arrays.equals(
                         bytes, offset, offset + BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
             index += BYTE_ORDER_MARK.length;
         }
+    }
+
+    /** Continues at {@code start} in a record that ends at {@code newEnd}. The positions in error messages are then relative. */
+    void openValue(byte[] bytes, int start, int newEnd) {
+        source = bytes;
+        recordStart = start;
+        index = start;
+        end = newEnd;
     }
 
     void closeRecord() throws InvalidRecordException {
@@ -227,10 +233,7 @@ final class JsonScanner {
             long word = end - index >= Long.BYTES
                     ? ByteReader.getLong(source, index)
                     : ByteReader.getPartialLong(source, index, end - index);
-            long stops = Utf8.findEqual(word, '"')
-                    | Utf8.findEqual(word, '\\')
-                    | Utf8.findBelow(word, ' ')
-                    | (word & Utf8.HIGH_BITS);
+            long stops = TextKernels.findSpecialBytes(word);
             if (stops != 0) {
                 return index + (Long.numberOfTrailingZeros(stops) >>> 3);
             }

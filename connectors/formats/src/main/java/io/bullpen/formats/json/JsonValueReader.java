@@ -79,6 +79,31 @@ final class JsonValueReader {
         }
     }
 
+    /** Adds the members of the object at the scanner's position to {@code layout}. Returns false unless it is one whose members are selected. */
+    boolean tryDescribeObject(JsonLayout layout) throws InvalidRecordException {
+        if (container instanceof JsonObjectReader object && scanner.peekToken() == '{') {
+            object.describeMembers(layout);
+            return true;
+        }
+        return false;
+    }
+
+    /** Is {@link #readValue} as a {@link io.bullpen.formats.RecordScan.FieldParser}. */
+    int parseField(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        scanner.openValue(source, start, end);
+        InvalidRecordException problem = readValue(row);
+        if (problem != null) {
+            throw problem;
+        }
+        return scanner.getIndex();
+    }
+
+    /** Is {@link #storeNulls} as a {@link io.bullpen.formats.RecordScan.FieldParser}. */
+    int parseMissingField(byte[] source, int start, int end, int row) throws InvalidRecordException {
+        FieldReader.storeNulls(readers, row);
+        return start;
+    }
+
     private boolean tryStoreScalar(Token token, int row) throws InvalidRecordException {
         firstReader.clearNull(row);
         if (kind == TypeKind.BOOLEAN) {

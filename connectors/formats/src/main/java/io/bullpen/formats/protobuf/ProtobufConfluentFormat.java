@@ -9,6 +9,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.formats.FieldType;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.PrefixedParser;
 import io.bullpen.formats.RecordParser;
 import io.bullpen.formats.SchemaCheck;
 import io.bullpen.formats.Selection;
@@ -78,14 +79,18 @@ public final class ProtobufConfluentFormat extends ConfluentFormat {
         Function<Descriptor, RecordParser> parserFactory =
                 message -> new ProtobufResolver(new SchemaCheck(), lenient).createParser(message, selection);
         WireCursor path = new WireCursor();
-        return (source, start, end, row) -> {
-            path.openRange(source, WireCursor.toRange(start, end));
-            Descriptor message = readMessageType(path, types);
-            if (message.getOptions().getMapEntry() && !lenient) {
-                throw new InvalidRecordException("the message index selects %s, which is the entry type of a map"
-                        .formatted(message.getFullName()));
+        return new PrefixedParser() {
+            @Override
+            protected RecordParser selectParser(byte[] source, int start, int end) throws InvalidRecordException {
+                path.openRange(source, WireCursor.toRange(start, end));
+                Descriptor message = readMessageType(path, types);
+                if (message.getOptions().getMapEntry() && !lenient) {
+                    throw new InvalidRecordException("the message index selects %s, which is the entry type of a map"
+                            .formatted(message.getFullName()));
+                }
+                bodyStart = path.getIndex();
+                return parsers.computeIfAbsent(message, parserFactory);
             }
-            parsers.computeIfAbsent(message, parserFactory).parseRecord(source, path.getIndex(), end, row);
         };
     }
 

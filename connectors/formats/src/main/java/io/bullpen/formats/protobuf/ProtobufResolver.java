@@ -6,6 +6,7 @@ import io.bullpen.formats.ArrayReader;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
 import io.bullpen.formats.RecordParser;
+import io.bullpen.formats.RecordScan;
 import io.bullpen.formats.ScalarKind;
 import io.bullpen.formats.SchemaCheck;
 import io.bullpen.formats.Selection;
@@ -41,14 +42,26 @@ final class ProtobufResolver {
         WireValueReader ordered =
                 new ProtobufResolver(new SchemaCheck(), lenient, true).resolveMessage(message, selection);
         FieldReader[] readers = selection.listReaders().toArray(FieldReader[]::new);
-        return (source, start, end, row) -> {
-            try {
-                ordered.readValue(source, WireCursor.toRange(start, end), row);
-            } catch (InvalidRecordException _) {
-                for (FieldReader reader : readers) {
-                    reader.clearNull(row);
+        RecordScan.Step scanStep = ordered.createScan();
+        return new RecordParser() {
+            @Override
+            public void parseRecord(byte[] source, int start, int end, int row) throws InvalidRecordException {
+                try {
+                    ordered.readValue(source, WireCursor.toRange(start, end), row);
+                } catch (InvalidRecordException _) {
+                    for (FieldReader reader : readers) {
+                        reader.clearNull(row);
+                    }
+                    general.readValue(source, WireCursor.toRange(start, end), row);
                 }
-                general.readValue(source, WireCursor.toRange(start, end), row);
+            }
+
+            @Override
+            public boolean tryScanRecords(RecordScan scan, boolean expectsNewLayout) {
+                if (scanStep != null) {
+                    scanStep.scanFields(scan);
+                }
+                return scanStep != null;
             }
         };
     }

@@ -3,11 +3,13 @@ package io.bullpen.formats.protobuf;
 import com.google.protobuf.WireFormat;
 import io.bullpen.formats.DecodeRunner;
 import io.bullpen.formats.DecodeStep;
+import io.bullpen.formats.GuardedScan;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import java.util.List;
 
 /** Finds a selected field in a message whose fields are in the order of their numbers. The next step reads its value. */
-public final class TagStep extends DecodeStep {
+public final class TagStep extends DecodeStep implements DecodeStep.Guard {
     private final InvalidRecordException unexpectedField =
             new InvalidRecordException("a field is repeated or out of order");
 
@@ -28,13 +30,40 @@ public final class TagStep extends DecodeStep {
         DecodeStep[] stepArray = steps.toArray(DecodeStep[]::new);
         DecodeRunner runner = DecodeRunner.of(steps);
         TagStep remainder = new TagStep(lastNumber, 0, (_, _, _) -> {});
-        return (source, range, row) -> {
-            int end = WireCursor.getEnd(range);
-            int index = runner.runSteps(stepArray, source, WireCursor.getStart(range), end, row);
-            if (index < end) {
-                remainder.skipFields(source, index, end, Integer.MAX_VALUE);
+        return new WireValueReader() {
+            @Override
+            public void readValue(byte[] source, long range, int row) throws InvalidRecordException {
+                int end = WireCursor.getEnd(range);
+                int index = runner.runSteps(stepArray, source, WireCursor.getStart(range), end, row);
+                if (index < end) {
+                    remainder.skipRemainder(source, index, end, row);
+                }
+            }
+
+            @Override
+            public RecordScan.Step createScan() {
+                RecordScan.Step fields = DecodeStep.createScan(steps);
+                return scan -> {
+                    fields.scanFields(scan);
+                    scan.scanField(RecordScan::findIncomplete, remainder::skipRemainder);
+                };
             }
         };
+    }
+
+    private int skipRemainder(byte[] source, int index, int end, int row) throws InvalidRecordException {
+        skipFields(source, index, end, Integer.MAX_VALUE);
+        return end;
+    }
+
+    @Override
+    public String getMethodName() {
+        return "parseField";
+    }
+
+    @Override
+    public GuardedScan.Markers getMarkers() {
+        return new GuardedScan.Markers(tag > 0 ? tag : GuardedScan.NO_MARKER, GuardedScan.NO_MARKER, List.of());
     }
 
     @Override
@@ -42,7 +71,8 @@ public final class TagStep extends DecodeStep {
         return 1;
     }
 
-    public int readValue(byte[] source, int index, int end, int row) throws InvalidRecordException {
+    @Override
+    public int parseField(byte[] source, int index, int end, int row) throws InvalidRecordException {
         if (index < end && source[index] == tag && tag > 0) {
             return index + 1;
         }

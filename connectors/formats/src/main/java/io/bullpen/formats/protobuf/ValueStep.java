@@ -4,11 +4,14 @@ import static io.bullpen.formats.InvalidRecordException.checkLength;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bullpen.data.ByteReader;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.formats.BinaryKernels;
 import io.bullpen.formats.DecodeStep;
 import io.bullpen.formats.EpochUnit;
 import io.bullpen.formats.FieldReader;
 import io.bullpen.formats.InvalidRecordException;
+import io.bullpen.formats.RecordScan;
 import io.bullpen.formats.Selection;
 
 /** Reads the value after a {@link TagStep}. The usual pairs of types have a method that tests neither type. */
@@ -46,6 +49,30 @@ public final class ValueStep extends DecodeStep {
                         ? "readTimestamp"
                         : "readValue";
             default -> "readValue";
+        };
+    }
+
+    @Override
+    protected RecordScan.Kernel createKernel() {
+        SqlType type = reader.getColumn().type();
+        if (!(general instanceof ScalarReader)) {
+            return RecordScan.Kernel.NONE;
+        }
+        return switch (field.getType()) {
+            case INT64, UINT64, SINT64 ->
+                type.isInteger()
+                        ? BinaryKernels.createIntegerKernel(reader, field.getType() == FieldDescriptor.Type.SINT64)
+                        : RecordScan.Kernel.NONE;
+            case INT32, UINT32, SINT32 ->
+                type.kind() == TypeKind.INT
+                        ? BinaryKernels.createIntegerKernel(reader, field.getType() == FieldDescriptor.Type.SINT32)
+                        : RecordScan.Kernel.NONE;
+            case BOOL -> BinaryKernels.createBooleanKernel(reader);
+            case DOUBLE ->
+                type.kind() == TypeKind.DOUBLE ? BinaryKernels.createDoubleKernel(reader) : RecordScan.Kernel.NONE;
+            case STRING, BYTES ->
+                type.kind() == TypeKind.VARCHAR ? BinaryKernels.createStringKernel(reader, 0) : RecordScan.Kernel.NONE;
+            default -> RecordScan.Kernel.NONE;
         };
     }
 

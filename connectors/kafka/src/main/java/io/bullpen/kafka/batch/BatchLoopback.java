@@ -1,7 +1,7 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.environment.log.LogLoopback;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;

@@ -79,7 +79,9 @@ final class RecordFramer {
         for (; entry < endEntry && index < sourceLimit; entry++) {
             int bodyBytes = ByteReader.getInt(source, index);
             int body = index + Integer.BYTES;
-            if (((MAX_SHORT_BODY_BYTES - bodyBytes) | (targetLimit - next - bodyBytes) | (sourceLimit - body - bodyBytes))
+            if (((MAX_SHORT_BODY_BYTES - bodyBytes)
+                            | (targetLimit - next - bodyBytes)
+                            | (sourceLimit - body - bodyBytes))
                     < 0) {
                 break;
             }

@@ -1,16 +1,16 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.kafka.ThreadPerItemQueue;
-import io.bullpen.data.lz4.CompressionPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Hashing;
+import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.kafka.ThreadPerItemQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +95,7 @@ class BatchEncoderTest {
             }
             return ByteBuffer.wrap(value);
         });
-        BatchEncoder encoder =
-                new BatchEncoder(new PagePool(), CompressionType.LZ4, 200 << 10, CompressionPolicy::new);
+        BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 200 << 10, CompressionPolicy::new);
 
         BatchSet batches = encoder.encodeChunks(createChunks(values, 777), new ThreadPerItemQueue())
                 .join();

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.sink;
 
-import io.bullpen.environment.WorkQueue;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -12,6 +11,7 @@ import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.sink;
 
-import io.bullpen.environment.WorkPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -17,6 +16,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.WorkPool;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
