@@ -96,11 +96,27 @@ final class DataStatementParser {
         do {
             rows.add(cursor.readList(() -> readFragment(",")));
         } while (cursor.tryConsume(","));
-        return new Statement.Insert(table, columns, List.copyOf(rows));
+        return new Statement.Insert(
+                table, columns, List.copyOf(rows), cursor.tryConsume("on", "conflict") ? readOnConflict() : null);
+    }
+
+    private Statement.OnConflict readOnConflict() {
+        List<String> keyColumns = readColumnNames();
+        cursor.expectTokens("do");
+        if (cursor.tryConsume("nothing")) {
+            return new Statement.OnConflict(keyColumns, Map.of(), null);
+        }
+        if (!cursor.tryConsume("update")) {
+            throw cursor.createSyntaxError("NOTHING or UPDATE");
+        }
+        return new Statement.OnConflict(keyColumns, readAssignments(), readFilter());
     }
 
     Statement readUpdate() {
-        String table = readTableName();
+        return new Statement.Update(readTableName(), readAssignments(), readFilter());
+    }
+
+    private Map<String, SqlText> readAssignments() {
         cursor.expectTokens("set");
         Map<String, SqlText> assignments = new LinkedHashMap<>();
         do {
@@ -108,7 +124,7 @@ final class DataStatementParser {
             cursor.expectTokens("=");
             assignments.put(column, readFragment(",", "where"));
         } while (cursor.tryConsume(","));
-        return new Statement.Update(table, Collections.unmodifiableMap(assignments), readFilter());
+        return Collections.unmodifiableMap(assignments);
     }
 
     Statement readDelete() {

@@ -164,7 +164,22 @@ public sealed interface Statement {
     record CopyOut(Statement source, CopyOptions options) implements Statement {}
 
     /** Inserts rows of constant expressions. Empty {@code columns} mean all columns. */
-    record Insert(String table, List<String> columns, List<List<SqlText>> rows) implements Statement {}
+    record Insert(
+            String table,
+            List<String> columns,
+            List<List<SqlText>> rows,
+            @Nullable OnConflict onConflict) implements Statement {}
+
+    /**
+     * What {@code INSERT} does with a row whose primary key is stored. Expressions name that row {@code excluded}.
+     *
+     * @param keyColumns empty if the clause names none
+     * @param assignments by column name, and empty for {@code DO NOTHING}
+     */
+    record OnConflict(
+            List<String> keyColumns,
+            Map<String, SqlText> assignments,
+            @Nullable SqlText filter) {}
 
     /** Assigns expressions, by column name, in the rows that satisfy {@code filter}. */
     record Update(

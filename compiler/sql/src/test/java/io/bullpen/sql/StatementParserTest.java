@@ -106,7 +106,10 @@ class StatementParserTest {
         assertParsed(
                 "INSERT INTO s VALUES (f(1, 2)), (',')",
                 new Statement.Insert(
-                        "s", List.of(), List.of(List.of(new SqlText("f(1, 2)", 22)), List.of(new SqlText("','", 33)))));
+                        "s",
+                        List.of(),
+                        List.of(List.of(new SqlText("f(1, 2)", 22)), List.of(new SqlText("','", 33))),
+                        null));
         assertParsed(
                 "UPDATE s SET a = b = 1 WHERE c",
                 new Statement.Update("s", Map.of("a", new SqlText("b = 1", 17)), new SqlText("c", 29)));

@@ -4,12 +4,11 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.cost.KeyDistribution;
 import io.bullpen.planner.cost.RowSample;
 import io.bullpen.planner.cost.StreamStatistics;
-import io.bullpen.runtime.stateless.LookupTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,8 +29,7 @@ public final class SampleAnalyzer {
     private final SampleColumns columns;
     private final int taskCount;
     private final int[] readerTasks;
-    private final Function<ReferenceTable, ReferenceRows> referenceRows;
-    private final Map<ReferenceTable, LookupTable> lookupTables = new HashMap<>();
+    private final Function<ReferenceTable, ReferenceVersion> referenceRows;
     private final Map<PhysicalOperator, BitSet> selections = new HashMap<>();
     private final Map<List<Expression>, long[]> hashesByKeys = new HashMap<>();
     private final Map<BitSet, Subset> subsets = new HashMap<>();
@@ -40,7 +38,7 @@ public final class SampleAnalyzer {
             StreamSample sample,
             int taskCount,
             IntUnaryOperator readerOfPartition,
-            Function<ReferenceTable, ReferenceRows> referenceRows) {
+            Function<ReferenceTable, ReferenceVersion> referenceRows) {
         this.taskCount = taskCount;
         this.referenceRows = referenceRows;
         columns = new SampleColumns(sample);
@@ -55,7 +53,7 @@ public final class SampleAnalyzer {
             StreamSample sample,
             int taskCount,
             IntUnaryOperator readerOfPartition,
-            Function<ReferenceTable, ReferenceRows> referenceRows) {
+            Function<ReferenceTable, ReferenceVersion> referenceRows) {
         int rowCount = sample.rows().size();
         if (rowCount < MIN_ROW_COUNT) {
             return StreamStatistics.createAssumed(taskCount);
@@ -79,11 +77,7 @@ public final class SampleAnalyzer {
             case PhysicalOperator.Filter(Expression predicate)
             when columns.canEvaluate(List.of(predicate)) -> columns.selectRows(predicate);
             case PhysicalOperator.LookupJoin join
-            when columns.canEvaluate(join.keys()) ->
-                columns.joinRows(
-                        join,
-                        lookupTables.computeIfAbsent(
-                                join.table(), table -> new LookupTable(table, referenceRows.apply(table))));
+            when columns.canEvaluate(join.keys()) -> columns.joinRows(join, referenceRows.apply(join.table()));
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Combining _,
                     PhysicalOperator.RowWise _,

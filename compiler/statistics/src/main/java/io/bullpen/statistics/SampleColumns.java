@@ -10,11 +10,11 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -79,7 +79,7 @@ final class SampleColumns {
     }
 
     /** Adds the columns of {@code join}, whose names are unique to it, and returns the rows that it keeps. */
-    BitSet joinRows(PhysicalOperator.LookupJoin join, LookupTable table) {
+    BitSet joinRows(PhysicalOperator.LookupJoin join, ReferenceVersion version) {
         List<ColumnReference> joined = IntStream.range(0, join.columnNames().size())
                 .mapToObj(index -> new ColumnReference(
                         join.columnNames().get(index),
@@ -89,7 +89,7 @@ final class SampleColumns {
         for (int batch = 0; batch < batches.size(); batch++) {
             ExpressionScope scope = createScope(batch);
             ExpressionScope output = scope.deriveScope(scope);
-            scope.addConsumer(FilterOperator.ofJoin(outerJoin, table, scope, output));
+            scope.addConsumer(FilterOperator.ofJoin(outerJoin, () -> version, scope, output));
             VectorCopier copier = new VectorCopier();
             joined.forEach(column -> copier.readers.add(output.bind(column)));
             output.addConsumer(copier);

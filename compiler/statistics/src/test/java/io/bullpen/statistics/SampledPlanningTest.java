@@ -10,8 +10,8 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.Partitioning;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.PlanningContext;
@@ -23,12 +23,12 @@ import io.bullpen.sql.StatementParser;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -226,15 +226,14 @@ class SampledPlanningTest {
                             random.nextLong(10),
                             row * 1_000_000_000L / rowsPerSecond)));
         }
-        Map<List<Object>, List<Object>> owners = new HashMap<>();
-        for (long key = 0; key < 120; key++) {
-            owners.put(List.of("k" + key), List.of("k" + key, key % 2));
-        }
+        List<List<Object>> owners = LongStream.range(0, 120)
+                .mapToObj(key -> List.<Object>of("k" + key, key % 2))
+                .toList();
         return SampleAnalyzer.analyzeSample(
                 new StreamSample(TestStream.TABLE, rows, Map.of()),
                 taskCount,
                 readerOfPartition,
-                _ -> new ReferenceRows(owners));
+                table -> ReferenceVersion.of(table, owners));
     }
 
     private static List<Integer> listOperatorGroups(String frame, StreamStatistics statistics) {

@@ -87,7 +87,8 @@ public record Catalog(
     /** Returns the same version with other changes in each reference table. */
     Catalog withReferenceChanges(Function<ReferenceEntry, List<ReferenceEntry.Change>> changeSelector) {
         SortedMap<String, ReferenceEntry> entries = new TreeMap<>(references);
-        entries.replaceAll((_, entry) -> new ReferenceEntry(entry.table(), changeSelector.apply(entry)));
+        entries.replaceAll(
+                (_, entry) -> new ReferenceEntry(entry.table(), changeSelector.apply(entry), entry.oldestNanos()));
         return new Catalog(
                 version,
                 nextId,
@@ -265,7 +266,7 @@ public record Catalog(
                 .toList();
     }
 
-    /** Returns the event times at which the plan of a dataflow, or a reference table that it joins, changes. */
+    /** Returns the event times at which the plan of a dataflow changes. */
     public NavigableSet<Long> listCutTimes(int dataflowId) {
         List<QueryEntry> entries = listQueries(dataflowId);
         NavigableSet<Long> times = new TreeSet<>();
@@ -275,10 +276,6 @@ public record Catalog(
             times.add(entry.endNanos());
         }
         listMerges(dataflowId).forEach(merge -> times.add(merge.timeNanos()));
-        for (ReferenceEntry table :
-                listJoinedTables(entries.stream().map(QueryEntry::query).toList())) {
-            table.changes().forEach(change -> times.add(change.timeNanos()));
-        }
         getPlan(dataflowId).versions().forEach(plan -> times.add(plan.startNanos()));
         return times;
     }

@@ -119,8 +119,10 @@ final class CatalogBuilder {
             }
             case CatalogChange.SetTiming(String table, StreamTiming timing) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
-            case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows) ->
-                references.computeIfPresent(table, (_, entry) -> entry.withChange(rows, isJoined(table)));
+            case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows, boolean continuation) ->
+                references.computeIfPresent(table, (_, entry) -> entry.withChange(rows, continuation));
+            case CatalogChange.FreeVersions(String table, long timeNanos) ->
+                references.computeIfPresent(table, (_, entry) -> entry.withoutVersionsBefore(timeNanos));
             case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
                 streams.computeIfPresent(table, (_, entry) -> entry.withMark(mark, startOffsets));
             case CatalogChange.ChangeDataflow(int id, DataflowChange part) ->
@@ -160,7 +162,7 @@ final class CatalogBuilder {
     private void retainForReplacedQueries(ReferenceEntry removed) {
         String name = removed.table().name();
         ReferenceTable dropped = removed.table().markDropped(previous.version());
-        references.put(dropped.name(), new ReferenceEntry(dropped, removed.changes()));
+        references.put(dropped.name(), new ReferenceEntry(dropped, removed.changes(), removed.oldestNanos()));
         queries.replaceAll((_, entry) -> entry.query().plan().readsTable(name)
                 ? entry.withQuery(entry.query().withPlan(entry.query().plan().replaceReference(name, dropped)))
                 : entry);

@@ -38,6 +38,7 @@ public sealed interface CatalogChange
                 CatalogChange.ChangeDataflow,
                 CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
+                CatalogChange.FreeVersions,
                 CatalogChange.RemoveTable,
                 CatalogChange.RemoveQuery,
                 CatalogChange.RemoveDataflow,
@@ -109,10 +110,25 @@ public sealed interface CatalogChange
             RowCounts rowCounts)
             implements CatalogChange {}
 
-    /** Appends to {@link ReferenceEntry#changes}. */
+    /** Appends to {@link ReferenceEntry#changes}. Staged changes are discarded, unless this one is their {@code continuation}. */
     @Stored("ChangeReference")
     record ChangeReference(
-            @Stored("table") String table, @Stored("change") ReferenceEntry.Change change) implements CatalogChange {}
+            @Stored("table") String table,
+            @Stored("change") ReferenceEntry.Change change,
+
+            @Stored(value = "continuation", defaultJson = "false")
+            boolean continuation)
+            implements CatalogChange {
+        public ChangeReference(String table, ReferenceEntry.Change change) {
+            this(table, change, false);
+        }
+    }
+
+    /** Frees the versions of a reference table that end at or before {@code timeNanos}. */
+    @Stored("FreeVersions")
+    record FreeVersions(
+            @Stored("table") String table,
+            @Stored("timeNanos") long timeNanos) implements CatalogChange {}
 
     /** Adds or replaces a view or a function. */
     @Stored("PutDefinition")

@@ -14,10 +14,12 @@ import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.PathStep;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,9 @@ final class CatalogCodec {
     /** The offsets that must contain a snapshot, while this reader lacks the records before them. */
     private @Nullable OffsetRange snapshotSearch;
 
-    private SnapshotRows snapshotRows = new SnapshotRows();
+    /** The JSON of the parts of a snapshot. It is decoded with the schemas of the catalog that follows. */
+    private final Queue<ByteSlice> snapshotParts = new ArrayDeque<>();
+
     private long snapshotRowBytes;
     private long truncationOffset;
     private long snapshotBytes;
@@ -65,16 +69,17 @@ final class CatalogCodec {
             return List.of(chunk).iterator();
         }
         Catalog snapshot = previous.apply(transaction.changes());
-        List<SnapshotRows.Part> parts = SnapshotRows.splitRows(snapshot);
-        if (parts.size() == 1) {
+        SnapshotRows parts = new SnapshotRows(snapshot);
+        SnapshotRows.Part first = parts.next();
+        if (!parts.hasNext()) {
             return List.of(concatenateChunks(chunk, encodeValue(partition, SNAPSHOT_KEY, snapshot)))
                     .iterator();
         }
-        List<Supplier<RecordChunk>> encoders = new ArrayList<>();
-        encoders.add(() -> chunk);
-        parts.forEach(part -> encoders.add(() -> encodeValue(partition, SNAPSHOT_ROWS_KEY, part)));
-        encoders.add(() -> encodeValue(partition, SNAPSHOT_KEY, snapshot.withReferenceChanges(_ -> List.of())));
-        return encoders.stream().map(Supplier::get).iterator();
+        Stream<RecordChunk> rows = Stream.iterate(first, Objects::nonNull, _ -> parts.hasNext() ? parts.next() : null)
+                .map(part -> encodeValue(partition, SNAPSHOT_ROWS_KEY, part));
+        RecordChunk last = encodeValue(partition, SNAPSHOT_KEY, snapshot.withReferenceChanges(_ -> List.of()));
+        return Stream.concat(Stream.concat(Stream.of(chunk), rows), Stream.of(last))
+                .iterator();
     }
 
     private static RecordChunk encodeValue(LogPartition partition, String key, Object value) {
@@ -136,7 +141,7 @@ final class CatalogCodec {
     private Catalog applyTransactionRecord(Catalog current, RecordCursor record) {
         lastTransactionOffset = record.getOffset();
         // Discards the rows of a snapshot that its writer did not complete.
-        snapshotRows = new SnapshotRows();
+        snapshotParts.clear();
         snapshotRowBytes = 0;
         if (transactionBytes == 0) {
             firstTransactionMillis = record.getTimestampMillis();
@@ -152,7 +157,8 @@ final class CatalogCodec {
         if (snapshotSearch != null
                 && lastTransactionOffset != NO_OFFSET
                 && StoredFormat.CATALOG.decodeRecord(record, partialValue)) {
-            snapshotRows.addPart(takeValue(SnapshotRows.Part.class));
+            snapshotParts.add(ByteSlice.of(partialValue.toSlice().copyBytes()));
+            partialValue.setLength(0);
         }
     }
 
@@ -171,8 +177,12 @@ final class CatalogCodec {
             return current;
         }
         snapshotSearch = null;
-        Catalog snapshot = snapshotRows.restoreRows(takeValue(Catalog.class));
-        snapshotRows = new SnapshotRows();
+        Catalog snapshot = SnapshotRows.restoreRows(
+                takeValue(Catalog.class),
+                Stream.generate(snapshotParts::remove)
+                        .limit(snapshotParts.size())
+                        .map(json -> JSON.decodeValue(json, SnapshotRows.Part.class))
+                        .iterator());
         return snapshot.version() > current.version() ? snapshot : current;
     }
 

@@ -1,33 +1,33 @@
 package io.bullpen.catalog;
 
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.plan.table.ReferenceVersion.Bounds;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A reference table and its changes, in nondecreasing order of event time. */
+/**
+ * A reference table and its changes, in nondecreasing order of event time. Changes at {@link #STAGED_NANOS} are the leading parts
+ * of a large change that is still being recorded, and belong to no version.
+ *
+ * @param oldestNanos the time before which the versions have been freed
+ */
 @Stored("ReferenceEntry")
 public record ReferenceEntry(
         @Stored("table") ReferenceTable table,
-        @Stored("changes") List<Change> changes) implements CatalogChange {
-    private static final int LIST_BYTES = 56;
-    private static final int POINTER_BYTES = 6;
-    private static final int STRING_BYTES = 44;
-    private static final int BOXED_VALUE_BYTES = 16;
+        @Stored("changes") List<Change> changes,
 
-    /** A primary key and its entry in a map. */
-    private static final int KEY_BYTES = 80;
-
-    /** Removing obsolete rows parses the whole table, so it waits until they are this share of the stored rows. */
-    private static final int MAX_OBSOLETE_PERCENT = 2;
+        @Stored(value = "oldestNanos", defaultJson = "-9223372036854775808")
+        long oldestNanos)
+        implements CatalogChange, ReferenceRows {
+    public static final long STAGED_NANOS = Long.MAX_VALUE;
 
     /**
      * An atomic change that rows at or after {@code timeNanos} see. Values have the form of {@link Literal#text}.
@@ -39,186 +39,125 @@ public record ReferenceEntry(
             @Stored("timeNanos") long timeNanos,
             @Stored("truncate") boolean truncate,
             @Stored("deletedRows") List<List<@Nullable String>> deletedRows,
-            @Stored("upsertedRows") List<List<@Nullable String>> upsertedRows) {}
-
-    /** Computes the version that a row with event time {@code timeNanos} joins. */
-    public ReferenceRows computeRows(long timeNanos) {
-        return applyChanges(new ReferenceRows(Map.of()), listEffectiveChanges(timeNanos));
-    }
-
-    /** Returns the version that {@code laterChanges} produce from {@code base}. It shares the unchanged rows. */
-    public ReferenceRows applyChanges(ReferenceRows base, List<Change> laterChanges) {
-        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>(base.rowsByPrimaryKey());
-        updateRows(rows, laterChanges, (_, row) -> row);
-        return new ReferenceRows(Collections.unmodifiableMap(rows));
-    }
-
-    /** Returns the rows of the newest version. Each is parsed when it is needed, so the iterator holds no copy of the table. */
-    public Iterator<List<@Nullable Object>> iterateNewestRows() {
-        return listNewestTextRows().stream().map(this::parseRow).iterator();
-    }
-
-    /** Returns an upper bound on the number of rows of the newest version. */
-    public long boundRowCount() {
-        return listEffectiveChanges(Long.MAX_VALUE).stream()
-                .mapToLong(change -> Math.max(
-                        0, change.upsertedRows().size() - change.deletedRows().size()))
-                .sum();
-    }
-
-    /** Estimates the heap that {@link #changes} take. */
-    public long estimateTextBytes() {
-        return changes.stream()
-                .mapToLong(change -> sumTextBytes(change.deletedRows()) + sumTextBytes(change.upsertedRows()))
-                .sum();
-    }
-
-    /** Estimates the part of {@link #estimateTextBytes} that the newest version does not need. */
-    public long estimateObsoleteBytes() {
-        return estimateTextBytes()
-                - listEffectiveChanges(Long.MAX_VALUE).stream()
-                        .mapToLong(change -> sumTextBytes(change.upsertedRows()) - sumTextBytes(change.deletedRows()))
-                        .sum();
-    }
-
-    /** Estimates the additional heap that the newest version takes once it is parsed and indexed. */
-    public long estimateVersionBytes() {
-        return listEffectiveChanges(Long.MAX_VALUE).stream()
-                .mapToLong(change -> sumParsedBytes(change.upsertedRows()) - sumParsedBytes(change.deletedRows()))
-                .sum();
-    }
-
-    /** Estimates the share of {@code row}, which has texts or boxed values, in {@link #estimateTextBytes}. */
-    public static long estimateTextRowBytes(List<?> row) {
-        return estimateRowBytes(row, STRING_BYTES);
-    }
-
-    /** Estimates the share of {@code row}, which has texts or boxed values, in {@link #estimateVersionBytes}. */
-    public static long estimateParsedRowBytes(List<?> row) {
-        return KEY_BYTES + estimateRowBytes(row, BOXED_VALUE_BYTES);
-    }
-
-    private static long sumTextBytes(List<List<@Nullable String>> rows) {
-        return rows instanceof EncodedRows encoded
-                ? encoded.getHeapBytes()
-                : rows.stream().mapToLong(ReferenceEntry::estimateTextRowBytes).sum();
-    }
-
-    /** Returns the larger of the sizes of {@code text} in a string, and as UTF-8 in a lookup table or a catalog record. */
-    private static int measureText(String text) {
-        int utf8Bytes = text.length();
-        boolean isLatin1 = true;
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            isLatin1 &= character <= 0xFF;
-            if (character >= 0x80) {
-                utf8Bytes += character < 0x800 || Character.isSurrogate(character) ? 1 : 2;
-            }
-        }
-        return isLatin1 ? utf8Bytes : Math.max(utf8Bytes, 2 * text.length());
-    }
-
-    private static long sumParsedBytes(List<List<@Nullable String>> rows) {
-        return rows.stream().mapToLong(ReferenceEntry::estimateParsedRowBytes).sum();
-    }
-
-    private static long estimateRowBytes(List<?> row, int valueBytes) {
-        long byteCount = LIST_BYTES + (long) POINTER_BYTES * row.size();
-        for (Object value : row) {
-            byteCount += (value == null ? 0 : valueBytes) + (value instanceof String text ? measureText(text) : 0);
-        }
-        return byteCount;
-    }
-
-    private <T> void updateRows(
-            Map<List<Object>, T> rows,
-            List<Change> laterChanges,
-            BiFunction<List<@Nullable String>, List<@Nullable Object>, T> valueSelector) {
-        for (Change change : laterChanges) {
-            if (change.truncate()) {
-                rows.clear();
-            }
-            change.deletedRows().stream().map(this::parseRow).forEach(row -> rows.remove(table.extractKey(row)));
-            for (List<@Nullable String> texts : change.upsertedRows()) {
-                List<@Nullable Object> row = parseRow(texts);
-                rows.put(table.extractKey(row), valueSelector.apply(texts, row));
-            }
+            @Stored("upsertedRows") List<List<@Nullable String>> upsertedRows) {
+        public Change withTime(long otherNanos) {
+            return new Change(otherNanos, truncate, deletedRows, upsertedRows);
         }
     }
 
-    /** Returns the changes up to {@code timeNanos}, from the last reload among them. */
-    private List<Change> listEffectiveChanges(long timeNanos) {
-        List<Change> effective = new ArrayList<>();
-        for (Change change : changes) {
-            if (change.timeNanos() > timeNanos) {
-                break;
-            }
-            if (change.truncate()) {
-                effective.clear();
-            }
-            effective.add(change);
+    public ReferenceEntry {
+        changes = ChangeLog.of(table, changes);
+    }
+
+    public ReferenceEntry(ReferenceTable table, List<Change> changes) {
+        this(table, changes, Long.MIN_VALUE);
+    }
+
+    @Override
+    public ReferenceVersion getVersion(long timeNanos) {
+        requireVersion(timeNanos);
+        return getLog().getVersion(countChanges(timeNanos));
+    }
+
+    public ReferenceVersion getNewestVersion() {
+        return getVersion(Long.MAX_VALUE);
+    }
+
+    /** Throws a {@link QueryException} if the version at {@code timeNanos} has been freed. */
+    public void requireVersion(long timeNanos) {
+        if (timeNanos < oldestNanos) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the versions of reference table \"%s\" before %s have been freed, so earlier rows cannot join it; start at that time or later"
+                            .formatted(table.name(), Instant.EPOCH.plusNanos(oldestNanos)));
         }
-        return effective;
+    }
+
+    /** Returns the time of the last change at or before {@code timeNanos}, or {@code Long.MIN_VALUE}. */
+    public long findLastChangeNanos(long timeNanos) {
+        int count = countChanges(timeNanos);
+        return count == 0 ? Long.MIN_VALUE : getLog().getTimeNanos(count - 1);
+    }
+
+    /** Returns the time of the first change after {@code timeNanos}, or {@code Long.MAX_VALUE}. */
+    public long findNextChangeNanos(long timeNanos) {
+        int count = countChanges(timeNanos);
+        return count == changes.size() ? Long.MAX_VALUE : getLog().getTimeNanos(count);
+    }
+
+    /** Returns the memory of all versions, without the spare capacity of arrays. */
+    public long getUsedBytes() {
+        return getNewestVersion().getStorageBytes();
+    }
+
+    /** Estimates the part of {@link #getUsedBytes} that no version from {@code timeNanos} on needs. */
+    public long estimateBytesBefore(long timeNanos) {
+        return estimateBytes(getLog().getBounds(countChanges(timeNanos)).countObsoleteRows());
+    }
+
+    /** Returns the earliest time for which {@link #estimateBytesBefore} reaches {@code byteCount}, or else that of the last change. */
+    public long findTimeToFree(long byteCount) {
+        return IntStream.range(0, countChanges(Long.MAX_VALUE))
+                .filter(index -> estimateBytes(getLog().getBounds(index + 1).countObsoleteRows()) >= byteCount)
+                .mapToLong(getLog()::getTimeNanos)
+                .findFirst()
+                .orElseGet(() -> findLastChangeNanos(Long.MAX_VALUE));
+    }
+
+    /** Does not read the rows. */
+    @Override
+    public int hashCode() {
+        return 31 * table.hashCode() + changes.size();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ReferenceEntry entry
+                && table.equals(entry.table)
+                && oldestNanos == entry.oldestNanos
+                && changes.equals(entry.changes);
+    }
+
+    @Override
+    public String toString() {
+        return "%s with %d changes".formatted(table, changes.size());
     }
 
     /**
      * {@code change} edits the newest version, so it brings earlier changes forward that were deferred beyond its time.
      *
-     * @param isJoined true keeps every change, because a dataflow detects a new version by their count
+     * @param continuation true if the staged changes are the leading parts of this one, and false if they were abandoned
      */
-    ReferenceEntry withChange(Change change, boolean isJoined) {
-        boolean isOnlyVersion = !isJoined && change.timeNanos() == Long.MIN_VALUE;
-        if (isOnlyVersion && change.truncate()) {
-            return new ReferenceEntry(table, List.of(change));
-        }
-        List<Change> all = new ArrayList<>(isOnlyVersion ? listEffectiveChanges(Long.MAX_VALUE) : changes);
-        all.replaceAll(old -> old.timeNanos() <= change.timeNanos()
-                ? old
-                : new Change(change.timeNanos(), old.truncate(), old.deletedRows(), old.upsertedRows()));
-        appendChange(all, change);
-        ReferenceEntry changed = new ReferenceEntry(table, List.copyOf(all));
-        return isOnlyVersion && changed.hasManyObsoleteRows() ? changed.collapseChanges() : changed;
+    ReferenceEntry withChange(Change change, boolean continuation) {
+        ChangeLog log =
+                getLog().appendChange(table, continuation ? changes.size() : countChanges(Long.MAX_VALUE), change);
+        Bounds newest = log.getBounds(log.size());
+        // One version applies to all times. Copying it takes no longer than the changes that have left its obsolete
+        // rows.
+        boolean isDue = change.timeNanos() == Long.MIN_VALUE
+                && newest.countObsoleteRows() >= Math.max(1, newest.rowCount() / 4);
+        return new ReferenceEntry(
+                table, isDue ? log.collapseChanges(log.size()) : log, Math.min(oldestNanos, change.timeNanos()));
     }
 
-    /** Adds {@code change} to {@code changes}. If it removes all earlier rows, those are encoded to save heap. */
-    static void appendChange(List<Change> changes, Change change) {
-        if (change.truncate()) {
-            changes.replaceAll(old -> new Change(
-                    old.timeNanos(),
-                    old.truncate(),
-                    EncodedRows.encodeRows(old.deletedRows()),
-                    EncodedRows.encodeRows(old.upsertedRows())));
-        }
-        changes.add(change);
+    /** Frees the versions that end at or before {@code timeNanos}. */
+    ReferenceEntry withoutVersionsBefore(long timeNanos) {
+        int count = countChanges(timeNanos);
+        return count == 0
+                ? this
+                : new ReferenceEntry(table, getLog().collapseChanges(count), getLog().getTimeNanos(count - 1));
     }
 
-    /** Returns an entry with only the newest rows, which apply to all times. */
-    private ReferenceEntry collapseChanges() {
-        return new ReferenceEntry(table, List.of(new Change(Long.MIN_VALUE, true, List.of(), listNewestTextRows())));
+    private long estimateBytes(int storedRowCount) {
+        int totalCount = getLog().getBounds(changes.size()).endRow() - 1;
+        return (long) ((double) getUsedBytes() * storedRowCount / Math.max(1, totalCount));
     }
 
-    /** A deleted row is stored twice, because an earlier change has inserted it. */
-    private boolean hasManyObsoleteRows() {
-        long deletedCount = changes.stream()
-                .mapToLong(change -> change.deletedRows().size())
-                .sum();
-        long upsertedCount = changes.stream()
-                .mapToLong(change -> change.upsertedRows().size())
-                .sum();
-        return 2 * deletedCount * 100 > MAX_OBSOLETE_PERCENT * (deletedCount + upsertedCount);
+    private int countChanges(long timeNanos) {
+        return getLog().countChanges(Math.min(timeNanos, STAGED_NANOS - 1));
     }
 
-    private List<List<@Nullable String>> listNewestTextRows() {
-        Map<List<Object>, List<@Nullable String>> rows = new LinkedHashMap<>();
-        updateRows(rows, listEffectiveChanges(Long.MAX_VALUE), (texts, _) -> texts);
-        return List.copyOf(rows.values());
-    }
-
-    private List<@Nullable Object> parseRow(List<@Nullable String> texts) {
-        List<@Nullable Object> row = new ArrayList<>(texts.size());
-        for (int index = 0; index < texts.size(); index++) {
-            row.add(new Literal(texts.get(index), table.columns().get(index).type()).toValue());
-        }
-        return row;
+    private ChangeLog getLog() {
+        return (ChangeLog) changes;
     }
 }

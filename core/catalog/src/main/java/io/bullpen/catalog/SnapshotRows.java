@@ -4,15 +4,18 @@ import io.bullpen.catalog.ReferenceEntry.Change;
 import io.bullpen.data.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Splits the reference rows of a catalog snapshot into parts, and reassembles them, so that no node holds the JSON of all. */
-final class SnapshotRows {
-    private static final int PART_BYTES = 2 << 20;
-
-    private final Map<String, List<Change>> changesByTable = new HashMap<>();
+/** Splits the reference rows of a catalog snapshot into at least one part, and reassembles them, so that no node holds the texts of all. */
+final class SnapshotRows implements Iterator<SnapshotRows.Part> {
+    private final List<ReferenceEntry> entries;
+    private int entryIndex;
+    private int nextChangeIndex;
+    private @Nullable ChangeSplitter splitter;
 
     record Part(@Stored("slices") List<Slice> slices) {}
 
@@ -22,68 +25,56 @@ final class SnapshotRows {
             @Stored("continuation") boolean continuation,
             @Stored("change") Change change) {}
 
-    /** Returns at least one part. The parts are views of the rows of {@code catalog}. */
-    static List<Part> splitRows(Catalog catalog) {
-        List<Part> parts = new ArrayList<>();
-        List<Slice> slices = new ArrayList<>();
-        long partBytes = 0;
-        for (ReferenceEntry entry : catalog.references().values()) {
-            for (Change change : entry.changes()) {
-                int start = 0;
-                int end = 0;
-                for (List<List<@Nullable String>> rows : List.of(change.deletedRows(), change.upsertedRows())) {
-                    for (List<@Nullable String> row : rows) {
-                        if (partBytes >= PART_BYTES) {
-                            if (start < end) {
-                                slices.add(createSlice(entry, change, start, end));
-                            }
-                            parts.add(new Part(slices));
-                            slices = new ArrayList<>();
-                            partBytes = 0;
-                            start = end;
-                        }
-                        partBytes += ReferenceEntry.estimateTextRowBytes(row);
-                        end++;
-                    }
+    SnapshotRows(Catalog catalog) {
+        entries = catalog.references().values().stream()
+                .filter(entry -> !entry.changes().isEmpty())
+                .toList();
+    }
+
+    /** Returns {@code snapshot} with the rows of {@code parts}. A snapshot without parts contains its rows. */
+    static Catalog restoreRows(Catalog snapshot, Iterator<Part> parts) {
+        Map<String, ChangeLog.Builder> buildersByTable = new HashMap<>();
+        while (parts.hasNext()) {
+            for (Slice slice : parts.next().slices()) {
+                ChangeLog.Builder builder = buildersByTable.computeIfAbsent(
+                        slice.table(),
+                        name -> new ChangeLog.Builder(
+                                Objects.requireNonNull(snapshot.references().get(name))
+                                        .table()));
+                if (slice.continuation()) {
+                    builder.extendChange(slice.change());
+                } else {
+                    builder.addChange(slice.change());
                 }
-                slices.add(createSlice(entry, change, start, end));
             }
         }
-        parts.add(new Part(slices));
-        return parts;
+        return snapshot.withReferenceChanges(entry -> {
+            ChangeLog.Builder builder = buildersByTable.get(entry.table().name());
+            return builder == null ? entry.changes() : builder.build();
+        });
     }
 
-    void addPart(Part part) {
-        for (Slice slice : part.slices()) {
-            List<Change> changes = changesByTable.computeIfAbsent(slice.table(), _ -> new ArrayList<>());
-            Change change = slice.change();
-            if (!slice.continuation()) {
-                ReferenceEntry.appendChange(
-                        changes,
-                        new Change(change.timeNanos(), change.truncate(), new ArrayList<>(), new ArrayList<>()));
+    @Override
+    public boolean hasNext() {
+        return entryIndex < entries.size();
+    }
+
+    @Override
+    public Part next() {
+        List<Slice> slices = new ArrayList<>();
+        for (long characterCount = 0; characterCount < ChangeSplitter.PART_CHARACTERS && hasNext(); ) {
+            ReferenceEntry entry = entries.get(entryIndex);
+            ChangeSplitter current = splitter != null
+                    ? splitter
+                    : new ChangeSplitter(entry.changes().get(nextChangeIndex++));
+            slices.add(new Slice(entry.table().name(), splitter != null, current.next()));
+            characterCount += current.getPartCharacters();
+            splitter = current.hasNext() ? current : null;
+            if (splitter == null && nextChangeIndex == entry.changes().size()) {
+                entryIndex++;
+                nextChangeIndex = 0;
             }
-            changes.getLast().deletedRows().addAll(change.deletedRows());
-            changes.getLast().upsertedRows().addAll(change.upsertedRows());
         }
-    }
-
-    /** Returns {@code snapshot} with the rows of the added parts. A snapshot without parts contains its rows. */
-    Catalog restoreRows(Catalog snapshot) {
-        return snapshot.withReferenceChanges(
-                entry -> List.copyOf(changesByTable.getOrDefault(entry.table().name(), entry.changes())));
-    }
-
-    /** {@code start} and {@code end} index the deleted rows of {@code change}, followed by its upserted rows. */
-    private static Slice createSlice(ReferenceEntry entry, Change change, int start, int end) {
-        int deletedCount = change.deletedRows().size();
-        return new Slice(
-                entry.table().name(),
-                start > 0,
-                new Change(
-                        change.timeNanos(),
-                        change.truncate(),
-                        change.deletedRows().subList(Math.min(start, deletedCount), Math.min(end, deletedCount)),
-                        change.upsertedRows()
-                                .subList(Math.max(start - deletedCount, 0), Math.max(end - deletedCount, 0))));
+        return new Part(slices);
     }
 }

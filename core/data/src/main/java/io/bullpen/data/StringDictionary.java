@@ -209,6 +209,11 @@ public final class StringDictionary {
         return bytes.getArray();
     }
 
+    /** Returns the offset of each entry in {@link #getBytes}, followed by the end of the last. Adding an entry may replace it. */
+    public int[] getOffsets() {
+        return offsets;
+    }
+
     public int getOffset(int code) {
         return offsets[code];
     }

@@ -21,7 +21,7 @@ import io.bullpen.lifecycle.query.QueryRemoval;
 import io.bullpen.lifecycle.query.QueryResumption;
 import io.bullpen.lifecycle.schema.ColumnChanges;
 import io.bullpen.lifecycle.schema.DefinitionChanges;
-import io.bullpen.lifecycle.schema.ReferenceChanges;
+import io.bullpen.lifecycle.schema.EditBatch;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableChanges;
 import io.bullpen.lifecycle.schema.TableVersion;
@@ -37,8 +37,10 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.Statement.OnExisting;
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +73,9 @@ public final class CatalogEditor {
     private final LongFunction<Executor> delayedExecutors;
     private final StatementQueue queue;
     private final Set<String> exemptDependents;
+
+    /** The last batch of each reference table, since the last other statement. It is its own lock. */
+    private final Map<String, EditBatch> batchesByTable;
 
     /** {@code nextId} is that of the catalog after the last scan of {@code tail}. */
     private record CachedTail(StreamTable table, String topicId, StreamTail tail, int nextId) {}
@@ -130,6 +135,7 @@ public final class CatalogEditor {
         tailsByTable = new ConcurrentHashMap<>();
         queue = new StatementQueue(executor, delayedExecutors);
         exemptDependents = Set.of();
+        batchesByTable = new HashMap<>();
     }
 
     private CatalogEditor(CatalogEditor base, Set<String> exemptDependents) {
@@ -143,6 +149,7 @@ public final class CatalogEditor {
         tailsByTable = base.tailsByTable;
         delayedExecutors = base.delayedExecutors;
         queue = base.queue;
+        batchesByTable = base.batchesByTable;
         this.exemptDependents = exemptDependents;
     }
 
@@ -335,14 +342,24 @@ public final class CatalogEditor {
                 context -> new GapResumption(context, statement.table()).resumeQueries());
     }
 
-    /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. */
+    /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. It may be called repeatedly. */
     public CompletableFuture<RowEdit> editRows(
             String table, Function<TableVersion, RowEdit> editor, SessionUser user, Consumer<String> notices) {
-        return enqueueTableChange(
-                table,
-                user,
-                notices,
-                context -> runWithTails(tails -> ReferenceChanges.editRows(context, table, editor, tails)));
+        synchronized (batchesByTable) {
+            EditBatch waiting = batchesByTable.get(table);
+            CompletableFuture<RowEdit> shared = waiting == null ? null : waiting.tryAddEdit(editor, user);
+            if (shared != null) {
+                return shared;
+            }
+            EditBatch batch = new EditBatch(table);
+            CompletableFuture<RowEdit> result = Objects.requireNonNull(batch.tryAddEdit(editor, user));
+            batchesByTable.put(table, batch);
+            batch.attachStatement(queue.submitStatement(
+                    Set.of(table),
+                    queueEntry -> runWithTails(tails ->
+                            batch.runAttempt(createContext(control.getCatalog(), user, notices, queueEntry), tails))));
+            return result;
+        }
     }
 
     private <T> CompletableFuture<T> enqueueTableChange(
@@ -361,23 +378,32 @@ public final class CatalogEditor {
             SessionUser user,
             Consumer<String> notices,
             Function<ChangeContext, CompletableFuture<T>> statement) {
+        synchronized (batchesByTable) {
+            // Later edits must not overtake this statement.
+            batchesByTable.clear();
+        }
         return queue.submitStatement(names, queueEntry -> {
             // The statements that were queued earlier may have dropped the user.
             Catalog catalog = control.getCatalog();
             user.checkAuthorization(catalog);
-            return statement.apply(new ChangeContext(
-                    control,
-                    log,
-                    namespace,
-                    clock,
-                    executor,
-                    catalog,
-                    notices,
-                    user.name(),
-                    exemptDependents,
-                    queueEntry,
-                    List.of()));
+            return statement.apply(createContext(catalog, user, notices, queueEntry));
         });
+    }
+
+    private ChangeContext createContext(
+            Catalog catalog, SessionUser user, Consumer<String> notices, StatementQueue.Entry<?> queueEntry) {
+        return new ChangeContext(
+                control,
+                log,
+                namespace,
+                clock,
+                executor,
+                catalog,
+                notices,
+                user.name(),
+                exemptDependents,
+                queueEntry,
+                List.of());
     }
 
     /** A new query without a {@code 'format'} has that of its stream, which only its translation shows. */

@@ -3,34 +3,34 @@ package io.bullpen.pgwire;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.session.Result;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The data transfer of {@code COPY}, in both directions. */
 final class CopyProtocol {
-    /** Identifies the memory of received data, which the caller releases after the statement. */
+    /** Identifies the memory of the last chunk of data, which the caller releases after the statement. */
     static final Object RESERVATION_KEY = new Object();
-
-    private static final int MAX_INPUT_BYTES = 32 << 20;
 
     private CopyProtocol() {}
 
     static Result.Completion receiveData(MessageChannel channel, Result.CopyIn copy) throws InterruptedException {
         channel.write(BackendMessage.ofCopyInResponse(copy.columnCount()));
         channel.flush();
-        ByteArrayOutputStream data = new ByteArrayOutputStream();
-        while (data.size() <= MAX_INPUT_BYTES) {
+        return copy.loader().loadData(() -> readChunk(channel));
+    }
+
+    private static byte @Nullable [] readChunk(MessageChannel channel) throws InterruptedException {
+        while (true) {
             FrontendMessage message = channel.readMessage();
             channel.getMemory().releaseBytes(message.getReservationKey());
             message.checkAccepted();
             switch (message.getType()) {
                 case 'd' -> {
-                    // The buffer doubles as it grows, and is copied at the end.
-                    channel.getMemory().reserveIfLarge(RESERVATION_KEY, 3L * (data.size() + message.getBody().length));
-                    data.writeBytes(message.getBody());
+                    channel.getMemory().reserveIfLarge(RESERVATION_KEY, message.getBody().length);
+                    return message.getBody();
                 }
                 case 'c' -> {
-                    return copy.loader().loadData(data.toByteArray());
+                    return null;
                 }
                 case 'f' ->
                     throw new QueryException(
@@ -44,9 +44,6 @@ final class CopyProtocol {
                             "unexpected message type '%c' during COPY".formatted(message.getType()));
             }
         }
-        throw new QueryException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "COPY data exceeds %d MiB, so nothing was loaded; split the file".formatted(MAX_INPUT_BYTES >> 20));
     }
 
     static Result.Completion sendData(MessageChannel channel, Result.CopyOut copy) throws InterruptedException {

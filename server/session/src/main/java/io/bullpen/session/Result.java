@@ -34,6 +34,13 @@ public sealed interface Result {
     /** Completes {@code COPY FROM STDIN}. */
     @FunctionalInterface
     interface Loader {
-        Completion loadData(byte[] data) throws InterruptedException;
+        Completion loadData(CopyData data) throws InterruptedException;
+    }
+
+    /** The data of {@code COPY FROM STDIN}, as it arrives. */
+    @FunctionalInterface
+    interface CopyData {
+        /** Returns the next bytes, or null after the last. */
+        byte @Nullable [] readChunk() throws InterruptedException;
     }
 }

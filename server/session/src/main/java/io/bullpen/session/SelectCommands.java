@@ -12,6 +12,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.schema.TableVersion;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
@@ -27,6 +29,7 @@ import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.read.TimeAnalysis;
 import io.bullpen.session.read.TimeConditions;
+import io.bullpen.session.rows.ReferenceScan;
 import io.bullpen.session.select.AggregateOrderCheck;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
@@ -53,9 +56,6 @@ import org.jspecify.annotations.Nullable;
 final class SelectCommands {
     private static final int TOPIC_READER_MEBIBYTES = 2;
     private static final int SORT_MEBIBYTES = 32;
-
-    /** The primary key and the map entry by which the newest version of a reference row is found. */
-    private static final int REFERENCE_ROW_BYTES = 128;
 
     /** The budget counts whole mebibytes. With this added, it rounds up what a reader retains beyond 64 KiB. */
     private static final int REFERENCE_ROUNDING_BYTES = (1 << 20) - (64 << 10);
@@ -188,10 +188,11 @@ final class SelectCommands {
         } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
             mebibytes = 0;
         }
-        // The cursors of a reference table keep its text in memory after a reload has removed it from the catalog.
+        // The cursors of a reference table keep its storage in memory after a reload has removed it from the catalog.
         ReferenceEntry scanned = catalog.references().get(source.name());
-        int textMebibytes = scanned == null ? 0 : (int) (scanned.estimateTextBytes() >> 20);
-        return budget.openSharingCursor(scanned == null ? source : scanned, textMebibytes, mebibytes, reservation -> {
+        Object shared = scanned == null ? source : scanned.getNewestVersion().getStorageId();
+        int sharedMebibytes = scanned == null ? 0 : (int) (scanned.getUsedBytes() >> 20);
+        return budget.openSharingCursor(shared, sharedMebibytes, mebibytes, reservation -> {
             reservation.accept(joinedBytes);
             // A cursor or portal retains the last batch.
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
@@ -206,27 +207,20 @@ final class SelectCommands {
         });
     }
 
-    /** Each reader parses its own copy of the reference tables that it joins. */
+    /** A reader keeps the reference tables that it joins in memory, also after a reload. */
     private static long estimateJoinedBytes(Catalog catalog, LogicalPlan plan) {
         return plan.listReferenceTables().stream()
                 .filter(table -> !catalog.indexes().containsKey(table.name()))
-                .mapToLong(table -> catalog.getReference(table).estimateVersionBytes())
+                .mapToLong(table -> catalog.getReference(table).getUsedBytes())
                 .sum();
     }
 
     private static ResultCursor<List<@Nullable Object>> openReferenceRows(
-            ReferenceEntry reference, LongConsumer reservation) {
-        reservation.accept(REFERENCE_ROUNDING_BYTES + REFERENCE_ROW_BYTES * reference.boundRowCount());
-        Iterator<List<@Nullable Object>> rows = reference.iterateNewestRows();
-        return () -> {
-            List<List<@Nullable Object>> batch = new ArrayList<>();
-            long byteCount = 0;
-            while (rows.hasNext() && batch.size() < ResultCursor.BATCH_SIZE && byteCount < ResultCursor.BATCH_BYTES) {
-                batch.add(rows.next());
-                byteCount += MemoryCharge.estimateBytes(batch.getLast());
-            }
-            return batch;
-        };
+            ReferenceEntry reference, @Nullable Expression filter, LongConsumer reservation) {
+        reservation.accept(REFERENCE_ROUNDING_BYTES);
+        Iterator<List<@Nullable Object>> rows = ReferenceScan.iterateCandidates(
+                new TableVersion(reference.table(), reference.getNewestVersion()), filter);
+        return () -> ReferenceScan.takeBatch(rows);
     }
 
     private ResultCursor<List<@Nullable Object>> openStoredRows(
@@ -238,7 +232,7 @@ final class SelectCommands {
         }
         ReferenceEntry reference = catalog.references().get(name);
         if (reference != null) {
-            return openReferenceRows(reference, reservation);
+            return openReferenceRows(reference, LocalSelect.findScanFilter(plan), reservation);
         }
         Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
         return entry.isPresent()

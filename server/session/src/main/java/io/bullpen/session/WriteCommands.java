@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
@@ -10,10 +11,12 @@ import io.bullpen.lifecycle.CatalogEditor;
 import io.bullpen.lifecycle.access.RoleChanges;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
+import io.bullpen.lifecycle.schema.ReferenceBudget;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.session.index.Indexes;
 import io.bullpen.session.rows.CopyReader;
 import io.bullpen.session.rows.RowStatements;
@@ -232,36 +235,25 @@ final class WriteCommands {
     }
 
     Result startCopy(Statement.CopyIn statement) {
-        checkTablePrivilege();
-        ReferenceTable table = CatalogLookup.requireReference(control.getCatalog(), statement.table())
-                .table();
+        ReferenceTable table = requireReference(statement.table()).table();
         return new Result.CopyIn(
-                ColumnLists.resolveColumns(table, statement.columns()).size(), data -> {
-                    // The client can send the data long after the statement.
-                    checkTablePrivilege();
-                    awaitDroppedReaders(statement.table());
-                    RowEdit edit = awaitChange(notices -> editor.editRows(
-                            statement.table(),
-                            version -> new CopyReader(statement, version, notices).readEdit(data),
-                            user,
-                            notices));
-                    return new Result.Completion("COPY " + edit.getRowCount());
-                });
+                ColumnLists.resolveColumns(table, statement.columns()).size(),
+                data -> new Result.Completion("COPY " + copyRows(statement, data)));
     }
 
     Result insertRows(Statement.Insert statement) throws InterruptedException {
-        return new Result.Completion(
-                "INSERT 0 " + editRows(statement.table(), version -> RowStatements.insertRows(statement, version)));
+        return new Result.Completion("INSERT 0 "
+                + translateAndEdit(statement.table(), table -> RowStatements.translateInsert(statement, table)));
     }
 
     Result updateRows(Statement.Update statement) throws InterruptedException {
-        return new Result.Completion(
-                "UPDATE " + editRows(statement.table(), version -> RowStatements.updateRows(statement, version)));
+        return new Result.Completion("UPDATE "
+                + translateAndEdit(statement.table(), table -> RowStatements.translateUpdate(statement, table)));
     }
 
     Result deleteRows(Statement.Delete statement) throws InterruptedException {
-        return new Result.Completion(
-                "DELETE " + editRows(statement.table(), version -> RowStatements.deleteRows(statement, version)));
+        return new Result.Completion("DELETE "
+                + translateAndEdit(statement.table(), table -> RowStatements.translateDelete(statement, table)));
     }
 
     Result truncateTable(Statement.Truncate statement) throws InterruptedException {
@@ -276,9 +268,47 @@ final class WriteCommands {
                 .getRowCount();
     }
 
+    /** Parses the data while it arrives, outside the statement queue, so that a slow client delays no other statement. */
+    private int copyRows(Statement.CopyIn statement, Result.CopyData data) throws InterruptedException {
+        // The client can send the data long after the statement.
+        checkTablePrivilege();
+        awaitDroppedReaders(statement.table());
+        ReferenceEntry entry = requireReference(statement.table());
+        ReferenceVersion base = entry.getNewestVersion();
+        RowEdit edit;
+        try (var budget = new ReferenceBudget(control.getCatalog(), control.getStatus(), entry)) {
+            var reader = new CopyReader(
+                    statement, new TableVersion(entry.table(), base, budget::reserveBytes), clientNotices);
+            for (byte[] chunk = data.readChunk(); chunk != null; chunk = data.readChunk()) {
+                reader.addData(chunk);
+            }
+            edit = reader.finishEdit();
+        }
+        return editRows(statement.table(), version -> CopyReader.rebaseEdit(edit, entry.table(), base, version));
+    }
+
+    private int translateAndEdit(String name, Function<ReferenceTable, Function<TableVersion, RowEdit>> translator)
+            throws InterruptedException {
+        ReferenceTable table = requireReference(name).table();
+        Function<TableVersion, RowEdit> translated = translator.apply(table);
+        // An earlier statement in the queue may replace the table.
+        return editRows(
+                name,
+                version -> (version.getTable().equals(table) ? translated : translator.apply(version.getTable()))
+                        .apply(version));
+    }
+
+    private ReferenceEntry requireReference(String name) {
+        checkTablePrivilege();
+        return CatalogLookup.requireReference(control.getCatalog(), name);
+    }
+
     /** A dropped query would defer a change of reference table {@code table} to the time of its own streams. */
     private void awaitDroppedReaders(String table) throws InterruptedException {
         Catalog catalog = control.getCatalog();
+        if (catalog.queries().values().stream().allMatch(QueryEntry::isCurrent)) {
+            return;
+        }
         Set<Integer> joiningDataflowIds = CatalogLookup.listCurrentQueries(catalog).stream()
                 .filter(entry -> CatalogLookup.readsTable(entry, table))
                 .map(QueryEntry::dataflowId)

@@ -103,7 +103,12 @@ class QueuedAuthorizationTest extends SessionFixture {
             case Statement.CreateDefinition create -> editor.createDefinition(create, user, _ -> {});
             case Statement.CreateTable create -> editor.createTable(create, user, _ -> {});
             case Statement.Insert insert ->
-                editor.editRows(insert.table(), version -> RowStatements.insertRows(insert, version), user, _ -> {});
+                editor.editRows(
+                        insert.table(),
+                        version -> RowStatements.translateInsert(insert, version.getTable())
+                                .apply(version),
+                        user,
+                        _ -> {});
             default -> throw new IllegalArgumentException(sql);
         };
     }

@@ -64,21 +64,21 @@ class ReadMemoryTest extends SessionFixture {
 
         try (var cursor = openCursor("SELECT * FROM symbols", budget)) {
             assertThat(cursor.readBatch()).hasSize(1000);
-            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget))
+            assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget).readBatch())
                     .hasMessageContaining("another 1 MiB");
         }
     }
 
-    /** The text has 3 MiB, and the keys of each cursor 2 MiB. */
+    /** The table has 3 MiB. */
     @Test
-    void reservesTheTextOfEachReferenceVersionOnce() throws InterruptedException {
-        loadSymbols(16_000);
-        ReadBudget budget = new ReadBudget(9);
+    void reservesEachReferenceStorageOnce() throws InterruptedException {
+        loadSymbols(70_000);
+        ReadBudget budget = new ReadBudget(4);
 
         try (var _ = openCursor("SELECT * FROM symbols", budget)) {
             openCursor("SELECT * FROM symbols", budget).close();
             execute("DROP TABLE symbols");
-            loadSymbols(16_000);
+            loadSymbols(70_000);
             assertThatThrownBy(() -> openCursor("SELECT * FROM symbols", budget))
                     .hasMessageContaining("leave 1 MiB");
         }
@@ -88,12 +88,12 @@ class ReadMemoryTest extends SessionFixture {
     @ParameterizedTest
     @ValueSource(strings = {"trades", "q"})
     void reservesTheReferenceRowsThatAReaderJoins(String source) throws InterruptedException {
-        loadSymbols(16_000);
+        loadSymbols(70_000);
         appendResults(1, "A");
         String sql = "SELECT lot FROM %s t JOIN symbols s ON t.symbol = s.symbol LIMIT 1".formatted(source);
 
         assertThatThrownBy(() -> openCursor(sql, new ReadBudget(96))).hasMessageContaining("close some");
-        openCursor(sql, new ReadBudget(99)).close();
+        openCursor(sql, new ReadBudget(100)).close();
     }
 
     /** Each result counts as 20 MB. */

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.WorkerPerformance;
-import io.bullpen.dataflow.host.PlanCache;
-import io.bullpen.plan.table.ReferenceRows;
-import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,13 +28,13 @@ class ReferenceMemoryTest extends SessionFixture {
         setWorkerMemory(32 << 20);
         execute(CREATE_SYMBOLS);
         execute(CREATE_SYMBOLS.replace("symbols", "others"));
-        copyRows("symbols", 50_000);
+        copyRows("symbols", 150_000);
 
-        assertThatThrownBy(() -> copyRows("others", 50_000)).hasMessageContaining("the heap of worker w1");
+        assertThatThrownBy(() -> copyRows("others", 150_000)).hasMessageContaining("the heap of worker w1");
         assertThatThrownBy(() -> execute("UPDATE symbols SET lot = 2")).hasMessageContaining("the heap of worker w1");
 
         execute("TRUNCATE symbols");
-        copyRows("others", 50_000);
+        copyRows("others", 150_000);
     }
 
     @Test
@@ -78,11 +75,13 @@ class ReferenceMemoryTest extends SessionFixture {
         createJoinedTable();
         assertThatThrownBy(() -> {
                     for (int version = 0; version < 100; version++) {
+                        control.earliestCutsByDataflow.put(getQuery("q").dataflowId(), toNanos(version));
                         reloadRows(version);
                     }
                 })
                 .hasMessageContaining("the heap of worker w1");
 
+        control.earliestCutsByDataflow.clear();
         execute("DROP QUERY q");
         reloadRows(100);
 
@@ -93,33 +92,10 @@ class ReferenceMemoryTest extends SessionFixture {
     void countsTheBytesOfNonAsciiText() throws InterruptedException {
         setWorkerMemory(32 << 20);
         execute(CREATE_SYMBOLS);
-        String data = formatRange("S%d," + "株".repeat(1000) + ",1\n", 0, 7000);
+        String data = formatRange("S%1$d," + "株".repeat(1000) + "%1$d,1\n", 0, 7000);
 
         assertThatThrownBy(() -> copyData("COPY symbols FROM STDIN WITH (FORMAT csv)", data))
                 .hasMessageContaining("the heap of worker w1");
-    }
-
-    @Test
-    void cachesOnlyTheVersionsThatAreInUse() throws InterruptedException {
-        execute(CREATE_TRADES);
-        execute(CREATE_SYMBOLS);
-        execute("CREATE QUERY q AS SELECT lot FROM trades t JOIN symbols s ON t.symbol = s.symbol");
-        copyRows("symbols", 10);
-        PlanCache cache = new PlanCache();
-        var oldVersion = new WeakReference<>(getNewestRows(cache));
-
-        execute("UPDATE symbols SET lot = 2");
-        ReferenceRows newVersion = getNewestRows(cache);
-        System.gc();
-
-        assertThat(oldVersion.get()).isNull();
-        assertThat(getNewestRows(cache)).isSameAs(newVersion);
-    }
-
-    private ReferenceRows getNewestRows(PlanCache cache) {
-        return cache.getReferenceRows(
-                        control.getCatalog(), List.of(getQuery("q").query()), Long.MAX_VALUE)
-                .get("symbols");
     }
 
     private void createJoinedTable() throws InterruptedException {

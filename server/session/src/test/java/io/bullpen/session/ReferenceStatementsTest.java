@@ -3,9 +3,27 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.SqlState;
+import io.bullpen.lifecycle.CatalogEditor;
+import io.bullpen.lifecycle.lookup.GroupChooser;
+import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.transaction.SessionUser;
+import io.bullpen.session.rows.RowStatements;
+import io.bullpen.sql.SqlText;
+import io.bullpen.sql.Statement;
+import io.bullpen.sql.StatementParser;
+import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReferenceStatementsTest extends SessionFixture {
     private static final String COPY_CSV = "COPY symbols FROM STDIN WITH (FORMAT csv, HEADER)";
     private static final String SELECT_ALL = "SELECT * FROM symbols ORDER BY symbol";
+    private static final SessionUser ADMINISTRATOR = SessionUser.ofTrusted("bullpen");
+
+    private final CatalogEditor editor = new CatalogEditor(
+            control, log, Namespace.DEFAULT, InstantSource.system(), Thread::startVirtualThread, GroupChooser.DEFAULT);
 
     @BeforeEach
     void createTable() throws Exception {
@@ -49,6 +71,134 @@ class ReferenceStatementsTest extends SessionFixture {
     void namesLineAndCauseAndLoadsNothing(String lines, String expectedText) throws Exception {
         assertThatThrownBy(() -> copyData(COPY_CSV, lines.replace('/', '\n'))).hasMessageContaining(expectedText);
         assertThat(queryRows(SELECT_ALL)).isEmpty();
+    }
+
+    /** The values contain everything that can hide the end of a record, and the data spans many blocks and transactions. */
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "csv, ESCAPE '\\'", "csv, DELIMITER ';'"})
+    void streamsLargeData(String format) throws Exception {
+        Random random = new Random(format.length());
+        List<String> pieces = List.of("\"", "\\", "\n", "\r", "\r\n", ",", ";", " ", "\t", "株", "\uD83D\uDE00", "text");
+        List<List<Object>> rows = LongStream.range(0, 40_000)
+                .mapToObj(index -> List.<Object>of(
+                        "S" + index,
+                        random.ints(random.nextInt(30), 0, pieces.size())
+                                .mapToObj(pieces::get)
+                                .collect(Collectors.joining()),
+                        index))
+                .toList();
+        editor.editRows("symbols", _ -> RowEdit.of(false, List.of(), rows), ADMINISTRATOR, _ -> {})
+                .get();
+        var lines = ((Result.CopyOut) execute("COPY symbols TO STDOUT WITH (FORMAT %s)".formatted(format))).lines();
+        StringBuilder data = new StringBuilder();
+        for (List<String> batch = lines.readBatch(); !batch.isEmpty(); batch = lines.readBatch()) {
+            batch.forEach(data::append);
+        }
+        execute("TRUNCATE symbols");
+
+        copyData("COPY symbols FROM STDIN WITH (FORMAT %s)".formatted(format), data.toString());
+
+        assertThat(control.catalog
+                        .references()
+                        .get("symbols")
+                        .getNewestVersion()
+                        .streamRows()
+                        .toList())
+                .isEqualTo(rows);
+    }
+
+    @Test
+    void namesALineFarIntoTheData() throws Exception {
+        String lines = IntStream.range(0, 30_000)
+                .mapToObj("S%d,\"x\r\ny\",1\r\n"::formatted)
+                .collect(Collectors.joining());
+
+        assertThatThrownBy(() -> copyData(COPY_CSV, "symbol,sector,lot\r\n" + lines + "S7,x,1"))
+                .hasMessageContaining("line 60002: primary key [S7]");
+        assertThat(queryRows(SELECT_ALL)).isEmpty();
+    }
+
+    @Test
+    void refusesACopyWhoseKeyWasInsertedWhileItsDataArrived() throws Exception {
+        Iterator<String> chunks = List.of("A,x,1\n", "B,x,2\n").iterator();
+        var copy = (Result.CopyIn) execute("COPY symbols FROM STDIN WITH (FORMAT csv)");
+
+        assertThatThrownBy(() -> copy.loader().loadData(() -> {
+                    if (chunks.hasNext()) {
+                        return chunks.next().getBytes(StandardCharsets.UTF_8);
+                    }
+                    execute("INSERT INTO symbols VALUES ('B', 'y', 3)");
+                    return null;
+                }))
+                .hasMessageContaining("primary key [B] is already");
+        assertThat(queryRows(SELECT_ALL)).containsExactly("B|y|3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            DO NOTHING; 1; A|x|1 B|x|5 C|y|3
+            (symbol) DO UPDATE SET sector = excluded.sector; 3; A|y|1 B|y|5 C|y|3
+            (symbol) DO UPDATE SET lot = symbols.lot + excluded.lot, symbol = excluded.symbol; 3; A|x|3 B|x|7 C|y|3
+            DO UPDATE SET lot = excluded.lot WHERE excluded.lot > lot; 2; A|x|2 B|x|5 C|y|3
+            """)
+    void resolvesConflicts(String clause, int expectedCount, String expectedRows) throws Exception {
+        execute("INSERT INTO symbols VALUES ('A', 'x', 1), ('B', 'x', 5)");
+
+        Result result =
+                execute("INSERT INTO symbols VALUES ('A', 'y', 2), ('B', 'y', 2), ('C', 'y', 3) ON CONFLICT " + clause);
+
+        assertThat(result).isEqualTo(new Result.Completion("INSERT 0 " + expectedCount));
+        assertThat(queryRows(SELECT_ALL)).containsExactly(expectedRows.split(" "));
+    }
+
+    @Test
+    void refusesAmbiguousConflicts() throws Exception {
+        execute("INSERT INTO symbols VALUES ('A', 'x', 1), ('A', 'y', 2) ON CONFLICT DO NOTHING");
+        String insert = "INSERT INTO symbols VALUES ('A', 'y', 2), ('A', 'z', 3) ON CONFLICT ";
+
+        assertFails(insert + "(lot) DO NOTHING", SqlState.INVALID_COLUMN_REFERENCE, "which is (symbol)");
+        assertFails(insert + "DO UPDATE SET lot = 7", SqlState.UNIQUE_VIOLATION, "more than one row");
+        assertFails(insert + "DO UPDATE SET symbol = 'B'", SqlState.FEATURE_NOT_SUPPORTED, "use UPDATE");
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|1");
+    }
+
+    @Test
+    void sharesATransactionAmongWaitingEditsThatFailOrAreCanceledAlone() throws Exception {
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<RowEdit> slowEdit = new CompletableFuture<>();
+        var first = editor.editRows(
+                "symbols",
+                _ -> {
+                    started.complete(null);
+                    return slowEdit.join();
+                },
+                ADMINISTRATOR,
+                _ -> {});
+        started.get();
+        long version = control.catalog.version();
+        List<CompletableFuture<RowEdit>> results = Stream.of(
+                        "('A', 'x', 1)",
+                        "('A', 'duplicate', 2)",
+                        "('B', 'canceled', 3)",
+                        "('A', 'y', 4), ('B', 'y', 5) ON CONFLICT DO UPDATE SET lot = lot + excluded.lot")
+                .map(values -> (Statement.Insert)
+                        StatementParser.parseStatement(SqlText.of("INSERT INTO symbols VALUES " + values)))
+                .map(insert -> editor.editRows(
+                        "symbols",
+                        rows -> RowStatements.translateInsert(insert, rows.getTable())
+                                .apply(rows),
+                        ADMINISTRATOR,
+                        _ -> {}))
+                .toList();
+
+        assertThat(results.get(2).cancel(false)).isTrue();
+        slowEdit.complete(RowEdit.of(false, List.of(), List.of()));
+
+        assertThat(first.get().isEmpty()).isTrue();
+        assertThat(results.getLast().get().getRowCount()).isEqualTo(2);
+        assertThatThrownBy(results.get(1)::get).hasMessageContaining("already in table");
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|5", "B|y|5");
+        assertThat(control.catalog.version()).isEqualTo(version + 1);
     }
 
     @ParameterizedTest

@@ -27,11 +27,13 @@ import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import io.bullpen.simulation.SynchronousLog;
 import io.bullpen.sql.ValueText;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,10 +137,17 @@ abstract class SessionFixture {
                 .collect(Collectors.joining("|"));
     }
 
+    /** Sends {@code data} in chunks that end anywhere, also within a character. */
     String copyData(String sql, String data) throws InterruptedException {
+        ByteBuffer bytes = ByteBuffer.wrap(data.getBytes(StandardCharsets.UTF_8));
+        Random random = new Random(data.length());
         return ((Result.CopyIn) execute(sql))
                 .loader()
-                .loadData(data.getBytes(StandardCharsets.UTF_8))
+                .loadData(() -> {
+                    byte[] chunk = new byte[Math.min(bytes.remaining(), 1 + random.nextInt(1 + bytes.limit() / 50))];
+                    bytes.get(chunk);
+                    return chunk.length == 0 ? null : chunk;
+                })
                 .tag();
     }
 

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,18 @@ final class QueryBinder {
     Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
         return new ExpressionBinder(context, NameScope.declareColumns(context, table, columns))
                 .bindExpression(syntax.parseExpression(), converter);
+    }
+
+    /** The second half of {@code columns} repeats the first, and has the qualifier {@code excluded}. */
+    Expression bindConflictExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
+        int count = columns.size() / 2;
+        List<NameScope.Field> excluded = IntStream.range(0, count)
+                .mapToObj(index -> new NameScope.Field(
+                        "excluded", columns.get(index).name(), context.declareColumn(columns.get(count + index)), true))
+                .toList();
+        NameScope scope = NameScope.declareColumns(context, table, columns.subList(0, count))
+                .appendFields(excluded);
+        return new ExpressionBinder(context, scope).bindExpression(syntax.parseExpression(), converter);
     }
 
     private Relation bindRelation(SqlNode query, Collection<? extends Table> tables) {

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds queries and expressions to table definitions. */
 public final class QueryTranslator {
@@ -150,15 +151,41 @@ public final class QueryTranslator {
 
     /** Is {@link #translateExpression} for a value of {@code INSERT} or {@code UPDATE}, which an integer {@code type} rounds. */
     public static Expression translateAssignment(SqlText expression, String table, List<Column> columns, SqlType type) {
-        return new QueryBinder(expression).bindExpression(table, columns, value -> {
-            Expression adapted = Coercions.adaptLiteral(value, type);
-            boolean hasFraction =
-                    TypeRules.isNumeric(adapted.type()) && !adapted.type().isInteger();
-            return Coercions.requireType(
-                    type.isInteger() && hasFraction ? LibraryCalls.buildCall(ScalarFunction.ROUND, adapted) : adapted,
-                    type,
-                    "the expression");
-        });
+        return new QueryBinder(expression).bindExpression(table, columns, value -> assignValue(value, type));
+    }
+
+    /** Returns the input of the expressions of {@code ON CONFLICT}: the {@code columns} of the stored row, and then of the new one. */
+    public static List<Column> listConflictColumns(List<Column> columns) {
+        return Stream.concat(
+                        columns.stream(),
+                        columns.stream()
+                                .map(column ->
+                                        new Column("$excluded_" + column.name(), column.type(), column.nullable())))
+                .toList();
+    }
+
+    /** Is {@link #translateAssignment} over the {@link #listConflictColumns}. */
+    public static Expression translateConflictValue(
+            SqlText expression, String table, List<Column> columns, SqlType type) {
+        return new QueryBinder(expression)
+                .bindConflictExpression(table, listConflictColumns(columns), value -> assignValue(value, type));
+    }
+
+    /** Translates the {@code WHERE} clause of {@code ON CONFLICT} over the {@link #listConflictColumns}. */
+    public static Expression translateConflictCondition(SqlText condition, String table, List<Column> columns) {
+        return new QueryBinder(condition)
+                .bindConflictExpression(
+                        table, listConflictColumns(columns), value -> Coercions.requireBoolean(value, "the condition"));
+    }
+
+    private static Expression assignValue(Expression value, SqlType type) {
+        Expression adapted = Coercions.adaptLiteral(value, type);
+        boolean hasFraction =
+                TypeRules.isNumeric(adapted.type()) && !adapted.type().isInteger();
+        return Coercions.requireType(
+                type.isInteger() && hasFraction ? LibraryCalls.buildCall(ScalarFunction.ROUND, adapted) : adapted,
+                type,
+                "the expression");
     }
 
     /** Translates a condition that is evaluated once, over the {@code columns} of {@code table}. */

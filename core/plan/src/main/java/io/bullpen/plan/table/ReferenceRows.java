@@ -1,8 +1,8 @@
 package io.bullpen.plan.table;
 
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
-/** One immutable version of a reference table, as boxed values. */
-public record ReferenceRows(Map<List<Object>, List<@Nullable Object>> rowsByPrimaryKey) {}
+/** The rows of a reference table over event time. Any thread may call it, and it does not block. */
+@FunctionalInterface
+public interface ReferenceRows {
+    /** Returns the version that a row at {@code timeNanos} joins. Throws a {@code QueryException} if that has been freed. */
+    ReferenceVersion getVersion(long timeNanos);
+}

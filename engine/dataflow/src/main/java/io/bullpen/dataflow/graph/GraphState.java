@@ -2,8 +2,6 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,17 +12,13 @@ import java.util.Map;
  * What the graph of the next plan takes over.
  *
  * @param statefulNodes by node ID
- * @param lookupTables the joined tables, which are reused if their rows are unchanged
  * @param keyTables the key tables of window operators
  */
-record GraphState(
-        Map<String, StatefulNode> statefulNodes,
-        Map<ReferenceTable, LookupTable> lookupTables,
-        Map<StageKeys, SharedKeyTable> keyTables) {
+record GraphState(Map<String, StatefulNode> statefulNodes, Map<StageKeys, SharedKeyTable> keyTables) {
     /** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
     record StageKeys(int stageIndex, List<ColumnReference> columns) {}
 
     static GraphState createEmpty() {
-        return new GraphState(new LinkedHashMap<>(), new HashMap<>(), new HashMap<>());
+        return new GraphState(new LinkedHashMap<>(), new HashMap<>());
     }
 }

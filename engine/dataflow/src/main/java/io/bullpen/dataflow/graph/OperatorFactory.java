@@ -18,14 +18,12 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.stateless.FilterOperator;
-import io.bullpen.runtime.stateless.LookupTable;
 import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
@@ -86,7 +84,7 @@ final class OperatorFactory {
                 new ExchangeOperator(
                         exchange,
                         shareChannel(exchange, input, queries.listQueryIds(node)),
-                        createClusters(exchange.order()),
+                        createClusters(exchange.order(), input.getStageIndex() + 1),
                         downstream);
             case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
@@ -122,30 +120,39 @@ final class OperatorFactory {
                         checked, scope, output, queries.bindErrorListener(node, input, scope.getOriginScope(), true));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join -> createJoin(join, scope, output);
-            case PhysicalOperator.TileSort sort -> createTileSort(sort, scope, output);
+            case PhysicalOperator.LookupJoin join -> createJoin(join, input.getStageIndex(), scope, output);
+            case PhysicalOperator.TileSort sort -> createTileSort(sort, input.getStageIndex(), scope, output);
         };
     }
 
-    private Operator createJoin(PhysicalOperator.LookupJoin join, ExpressionScope input, ExpressionScope output) {
+    private Operator createJoin(
+            PhysicalOperator.LookupJoin join, int stageIndex, ExpressionScope input, ExpressionScope output) {
+        String name = join.table().name();
+        ReferenceRows rows = Objects.requireNonNull(referenceRows.get(name), "referenceRows has no table " + name);
         return FilterOperator.ofJoin(
-                join, state.lookupTables().computeIfAbsent(join.table(), this::loadTable), input, output);
+                join,
+                () -> rows.getVersion(stages.getStage(stageIndex).getStep().getVersionNanos()),
+                input,
+                output);
     }
 
     /** Adds the columns of {@code join} to {@code scope}. The operator that would remove rows gets no input. */
-    private void bindJoinedColumns(PhysicalOperator.LookupJoin join, ExpressionScope scope) {
-        createJoin(join, scope, scope.deriveScope(scope));
+    private void bindJoinedColumns(PhysicalOperator.LookupJoin join, int stageIndex, ExpressionScope scope) {
+        createJoin(join, stageIndex, scope, scope.deriveScope(scope));
     }
 
-    private @Nullable KeyClusters createClusters(PhysicalOperator.@Nullable MergeOrder order) {
+    /** A key keeps the cluster that it had when it first occurred. After a change of a table, that only shortens runs. */
+    private @Nullable KeyClusters createClusters(PhysicalOperator.@Nullable MergeOrder order, int stageIndex) {
         return order == null || order.clusters() == null
                 ? null
-                : new KeyClusters(order.keys(), order.clusters(), this::bindJoinedColumns);
+                : new KeyClusters(
+                        order.keys(), order.clusters(), (join, scope) -> bindJoinedColumns(join, stageIndex, scope));
     }
 
     /** The joins after the sort use its copies of the joined columns. */
-    private Operator createTileSort(PhysicalOperator.TileSort plan, ExpressionScope input, ExpressionScope output) {
-        plan.keys().joins().forEach(join -> bindJoinedColumns(join, input));
+    private Operator createTileSort(
+            PhysicalOperator.TileSort plan, int stageIndex, ExpressionScope input, ExpressionScope output) {
+        plan.keys().joins().forEach(join -> bindJoinedColumns(join, stageIndex, input));
         Operator sort = new TileSortOperator(plan, input, output);
         for (PhysicalOperator.LookupJoin join : plan.keys().joins()) {
             RowPipeline.listColumns(join).forEach(column -> output.defineColumn(column, sort.bindOutput(column)));
@@ -206,12 +213,5 @@ final class OperatorFactory {
                 keys.stream().map(NamedExpression::toReference).toList());
         SharedKeyTable inherited = previous.keyTables().get(id);
         return state.keyTables().computeIfAbsent(id, _ -> inherited != null ? inherited : new SharedKeyTable(keys));
-    }
-
-    private LookupTable loadTable(ReferenceTable table) {
-        ReferenceRows rows =
-                Objects.requireNonNull(referenceRows.get(table.name()), "referenceRows has no table " + table.name());
-        LookupTable loaded = previous.lookupTables().get(table);
-        return loaded != null && loaded.hasRows(rows) ? loaded : new LookupTable(table, rows);
     }
 }

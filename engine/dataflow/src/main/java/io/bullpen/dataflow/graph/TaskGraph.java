@@ -67,7 +67,7 @@ public interface TaskGraph {
     /** Returns the ID of a stateful node of a query that has neither restored its state nor taken it from an earlier graph. */
     Optional<String> findNewNode(int queryId);
 
-    /** Moves the state to a graph for another plan or other reference rows, after all stages have finished a cut. */
+    /** Moves the state to a graph for another plan, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
 
     /** Returns the counters of the operators between the scan and the output of a query, by node ID. */

@@ -56,6 +56,7 @@ public sealed interface TaskMessage {
      * Announces a step.
      *
      * @param catalogVersion the catalog version that a task must have before it runs the step
+     * @param tableChange true if the next step may join another version of a reference table
      * @param backlogged true if the step has a whole row budget, which was waiting for it
      * @param nextRowBudget the rows per reader for the step after this one
      */
@@ -65,6 +66,7 @@ public sealed interface TaskMessage {
             long catalogVersion,
             boolean checkpoint,
             boolean planChange,
+            boolean tableChange,
             boolean backlogged,
             int nextRowBudget)
             implements TaskMessage {

@@ -208,7 +208,7 @@ public final class GraphSwitcher {
     private TaskGraph replaceGraph(Catalog catalog, List<StandingQuery> queries, long timeNanos) {
 
         PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, timeNanos);
-        Map<String, ReferenceRows> referenceRows = planCache.getReferenceRows(catalog, queries, timeNanos);
+        Map<String, ReferenceRows> referenceRows = planCache.bindReferenceRows(queries);
         graph = graph == null
                 ? OperatorGraph.create(plan, referenceRows, location, pages)
                 : graph.switchPlan(plan, referenceRows);

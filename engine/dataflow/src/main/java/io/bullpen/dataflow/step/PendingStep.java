@@ -27,7 +27,10 @@ final class PendingStep {
     PendingStep(TaskMessage.StepStart announcement, Position start, CompletableFuture<Void> outputCommitted) {
         this.outputCommitted = outputCommitted;
         this.announcement = announcement;
-        interval = new Step(start, announcement.end(), announcement.checkpoint() || announcement.planChange());
+        interval = new Step(
+                start,
+                announcement.end(),
+                announcement.checkpoint() || announcement.planChange() || announcement.tableChange());
     }
 
     TaskMessage.StepStart getAnnouncement() {

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
@@ -61,6 +62,11 @@ public final class Sequencer {
     /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
     private boolean planOutdated;
 
+    private List<ReferenceEntry> joinedTables = List.of();
+
+    /** True if partial aggregates may remain from before {@code lastEnd}, because the step that ended there was no cut. */
+    private boolean hasOpenPanes;
+
     private Set<Long> suspensionTimes = Set.of();
 
     /** True while the tasks hold the state of a suspended query, which the next checkpoint stores. */
@@ -80,11 +86,10 @@ public final class Sequencer {
     private @Nullable NavigableSet<Position> followedEnds;
 
     /**
-     * Identifies a plan, the versions of the reference tables that it joins, and the state that is saved on entering it.
+     * Identifies a plan and the state that is saved on entering it.
      * A merge can add a query that is suspended there, and so changes {@code savedQueryIds} alone.
      */
-    private record PlanVersion(
-            List<Integer> queryIds, List<Integer> savedQueryIds, PlanChoices choices, long referenceChangeCount) {}
+    private record PlanVersion(List<Integer> queryIds, List<Integer> savedQueryIds, PlanChoices choices) {}
 
     /**
      * Continues from the recovery of the generation of {@code dataflow}, which is a standby unless it is active.
@@ -130,6 +135,9 @@ public final class Sequencer {
                 .forEach(entry -> catalog.findFailure(entry.topic())
                         .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries(entry))));
         cutTimes = catalog.listCutTimes(dataflow.id());
+        joinedTables = catalog.listJoinedTables(catalog.listQueries(dataflow.id()).stream()
+                .map(QueryEntry::query)
+                .toList());
         suspensionTimes = catalog.listQueries(dataflow.id()).stream()
                 .filter(entry -> entry.transfer().savedAtEnd())
                 .map(QueryEntry::endNanos)
@@ -185,11 +193,7 @@ public final class Sequencer {
                         .filter(entry -> entry.isSavedAt(lastEnd.timeNanos()))
                         .map(entry -> entry.query().id())
                         .toList(),
-                source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()),
-                source.listJoinedTables(queries).stream()
-                        .flatMap(table -> table.changes().stream())
-                        .filter(change -> change.timeNanos() <= lastEnd.timeNanos())
-                        .count());
+                source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()));
     }
 
     private void tryStartStep() {
@@ -210,6 +214,12 @@ public final class Sequencer {
             }
             return;
         }
+        if (hasOpenPanes && changesTableAt(lastEnd)) {
+            // A join can follow a pane, whose rows must get the old version. One empty step serves all changes at this
+            // time.
+            announceStep(lastEnd, false);
+            return;
+        }
         Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
@@ -224,8 +234,9 @@ public final class Sequencer {
     }
 
     private Position findNextBoundary(long firstRowNanos) {
-        Position cut =
-                Position.atTime(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE));
+        Position cut = Position.atTime(joinedTables.stream()
+                .mapToLong(table -> table.findNextChangeNanos(lastEnd.timeNanos()))
+                .reduce(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE), Math::min));
         // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
         Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
         if (followedEnds != null) {
@@ -274,7 +285,23 @@ public final class Sequencer {
         return passedCut || checkpointRequested ? Math.min(intervalMillis, defaultMillis) : intervalMillis;
     }
 
+    private boolean changesTableAt(Position position) {
+        long timeNanos = position.timeNanos();
+        return timeNanos > Long.MIN_VALUE
+                && position.roundUpToTime() == timeNanos
+                && joinedTables.stream().anyMatch(table -> table.findLastChangeNanos(timeNanos) == timeNanos);
+    }
+
     private void startStep(Position end, boolean full) {
+        announceStep(end, full);
+        int delayMillis = computeDelayMillis(end);
+        nextStepMillis = scope.getElapsedMillis() + delayMillis;
+        scope.schedule(delayMillis, this::tryStartStep);
+    }
+
+    private void announceStep(Position end, boolean full) {
+        // While a table changes between all steps, each is a cut in advance, and none needs an empty successor.
+        boolean tableChange = changesTableAt(end) || changesTableAt(lastEnd);
         boolean planChange =
                 planOutdated || (end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos()));
         planOutdated = false;
@@ -292,11 +319,16 @@ public final class Sequencer {
         int nextRowBudget =
                 Math.ceilDiv(rowBudget.startStep(lastStep, full), dataflow.primary() ? 1 : CATCH_UP_BUDGET_DIVISOR);
         announcer.accept(new TaskMessage.StepStart(
-                lastStep, end, catalog.version(), checkpoint, planChange, full && !waitedForRows, nextRowBudget));
+                lastStep,
+                end,
+                catalog.version(),
+                checkpoint,
+                planChange,
+                tableChange,
+                full && !waitedForRows,
+                nextRowBudget));
         waitedForRows = false;
-        int delayMillis = computeDelayMillis(end);
-        nextStepMillis = scope.getElapsedMillis() + delayMillis;
-        scope.schedule(delayMillis, this::tryStartStep);
+        hasOpenPanes = !checkpoint && !planChange && !tableChange;
     }
 
     /** The last step of a second waits a little longer for its end, or the results of windows would queue behind it. */

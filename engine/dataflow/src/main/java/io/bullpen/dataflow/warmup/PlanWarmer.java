@@ -2,6 +2,7 @@ package io.bullpen.dataflow.warmup;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.dataflow.graph.OperatorGraph;
@@ -19,12 +20,12 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,8 +58,10 @@ public final class PlanWarmer {
             PageStore pages) {
         List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
         PhysicalPlan plan = cache.getPlan(catalog, dataflow, queries, LATEST_NANOS);
-        Map<String, ReferenceRows> references = cache.getReferenceRows(catalog, queries, LATEST_NANOS);
-        StringDictionary strings = collectStrings(references.values());
+        List<ReferenceEntry> tables = catalog.listJoinedTables(queries);
+        Map<String, ReferenceRows> references = tables.stream()
+                .collect(Collectors.toMap(entry -> entry.table().name(), ReferenceEntry::getNewestVersion));
+        StringDictionary strings = collectStrings(tables);
         IntStream.range(0, TASK_COUNT).forEach(task -> {
             var location = new TaskLocation(task, TASK_COUNT, other -> other / 2 == task / 2);
             graphs.add(OperatorGraph.create(plan, references, location, pages));
@@ -129,10 +132,10 @@ public final class PlanWarmer {
     }
 
     /** Starts with the primary keys of the reference tables, so that joins find matches. */
-    private static StringDictionary collectStrings(Collection<ReferenceRows> references) {
+    private static StringDictionary collectStrings(List<ReferenceEntry> tables) {
         StringDictionary strings = new StringDictionary();
-        Stream<Object> keys = references.stream()
-                .flatMap(table -> table.rowsByPrimaryKey().keySet().stream())
+        Stream<Object> keys = tables.stream()
+                .flatMap(entry -> entry.getNewestVersion().streamRows().map(entry.table()::extractKey))
                 .flatMap(List::stream);
         Stream.concat(keys.filter(String.class::isInstance), Stream.iterate(0, number -> number + 1))
                 .map(String::valueOf)

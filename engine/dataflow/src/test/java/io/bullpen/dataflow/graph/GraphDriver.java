@@ -66,10 +66,11 @@ final class GraphDriver {
         startTasks(start.timeNanos());
         for (Position end : drawStepEnds()) {
             long endNanos = end.timeNanos();
-            boolean planChange = end.equals(Position.atTime(endNanos))
+            boolean change = end.equals(Position.atTime(endNanos))
                     && scenario.getChangeTimes().contains(endNanos);
+            boolean planChange = change && (!scenario.keepsPlanAt(endNanos) || random.nextBoolean());
             boolean checkpoint = random.nextInt(3) == 0;
-            pendingSteps.add(new Step(start, end, planChange || checkpoint));
+            pendingSteps.add(new Step(start, end, change || checkpoint));
             if (planChange || checkpoint) {
                 runSteps(pendingSteps, unreleasedRows);
                 pendingSteps.clear();
@@ -81,8 +82,7 @@ final class GraphDriver {
                 startTasks(endNanos);
             } else if (planChange) {
                 PhysicalPlan plan = scenario.buildPlan(endNanos, tasks.size());
-                tasks.forEach(
-                        task -> task.graph = task.graph.switchPlan(plan, scenario.computeReferenceRows(endNanos)));
+                tasks.forEach(task -> task.graph = task.graph.switchPlan(plan, scenario.getReferenceRows()));
             }
             start = end;
         }
@@ -113,8 +113,8 @@ final class GraphDriver {
         for (int index = 0; index < started.size(); index++) {
             int worker = index / TASKS_PER_WORKER;
             var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
-            TaskGraph graph = OperatorGraph.create(
-                    plan, scenario.computeReferenceRows(timeNanos), location, started.get(index).pages);
+            TaskGraph graph =
+                    OperatorGraph.create(plan, scenario.getReferenceRows(), location, started.get(index).pages);
             DrivenTask reader = started.get(index);
             tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, reader)));
             reader.graph = graph;

@@ -147,8 +147,14 @@ final class GraphScenario {
                         lifetime.query().plan().getTimeRequirements().requiresWholeTimestamps());
     }
 
-    Map<String, ReferenceRows> computeReferenceRows(long timeNanos) {
-        return Map.of(reference.table().name(), reference.computeRows(timeNanos));
+    /** Returns true if only the reference table changes at {@code timeNanos}, so that the graphs can stay. */
+    boolean keepsPlanAt(long timeNanos) {
+        return lifetimes.stream()
+                .noneMatch(lifetime -> lifetime.query().startNanos() == timeNanos || lifetime.endNanos() == timeNanos);
+    }
+
+    Map<String, ReferenceRows> getReferenceRows() {
+        return Map.of(reference.table().name(), reference);
     }
 
     /** Runs the engine, asserts that its output equals the reference's, and returns the rows of each lifetime by query ID. */

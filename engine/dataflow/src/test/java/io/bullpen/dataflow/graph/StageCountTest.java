@@ -2,7 +2,9 @@ package io.bullpen.dataflow.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
@@ -12,6 +14,8 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
 import io.bullpen.sql.SqlText;
@@ -22,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,11 +69,11 @@ class StageCountTest {
         PhysicalPlan plan = buildPlan("SELECT", true);
         TaskGraph graph = OperatorGraph.create(plan, createReferenceRows(), 0, 4);
         // Only the second graph has these rows, so they are reachable for as long as it is.
-        ReferenceRows rows = new ReferenceRows(Map.of(List.of("A"), List.of("A", "sector", "industry")));
+        ReferenceRows rows = createSymbols();
         WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
         graph = graph.switchPlan(plan, Map.of("symbols", rows));
 
-        rows = new ReferenceRows(Map.of());
+        rows = createSymbols();
         graph = graph.switchPlan(plan, Map.of("symbols", rows));
         System.gc();
 
@@ -84,7 +89,7 @@ class StageCountTest {
         BoxedSource source = new BoxedSource(workload.stream(), random);
         GraphScenario scenario = new GraphScenario(workload, random);
         scenario.getRows().forEach(source::addRow);
-        ReferenceRows rows = new ReferenceRows(Map.of(List.of("A"), List.of("A", "sector", "industry")));
+        ReferenceRows rows = createSymbols();
         WeakReference<ReferenceRows> weakRows = new WeakReference<>(rows);
         TaskGraph graph = OperatorGraph.create(buildPlan("SELECT", false), Map.of("symbols", rows), 0, 1);
         Step step = new Step(Position.BEGINNING, Position.atTime(scenario.getEndNanos()), /* cut= */ true);
@@ -93,7 +98,7 @@ class StageCountTest {
             messages = graph.runStage(stage, step, messages).messages();
         }
 
-        rows = new ReferenceRows(Map.of());
+        rows = createSymbols();
         graph = graph.switchPlan(buildPlan("TUMBLE", false), Map.of("symbols", rows));
         System.gc();
 
@@ -102,7 +107,15 @@ class StageCountTest {
     }
 
     private static Map<String, ReferenceRows> createReferenceRows() {
-        return Map.of("symbols", new ReferenceRows(Map.of()));
+        return Map.of("symbols", createSymbols());
+    }
+
+    private static ReferenceRows createSymbols() {
+        List<Column> columns = Stream.of("symbol", "sector", "industry")
+                .map(name -> new Column(name, SqlType.VARCHAR, false))
+                .toList();
+        return ReferenceVersion.of(
+                new ReferenceTable("symbols", columns, List.of(0)), List.of(List.of("A", "sector", "industry")));
     }
 
     private static PhysicalPlan buildPlan(String queryKeyword, boolean split) throws IOException {

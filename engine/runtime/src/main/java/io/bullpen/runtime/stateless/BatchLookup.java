@@ -1,54 +1,59 @@
 package io.bullpen.runtime.stateless;
 
-import io.bullpen.data.Prefetcher;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.runtime.BoundColumns;
-import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.RowMask;
+import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.expression.ExpressionScope;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the reference row of each row of a batch, once for all filters, and adds the joined columns to its scope. */
+/**
+ * Finds the reference row of each row of a batch, once for all filters, and adds the joined columns to its scope. If the keys
+ * come in long runs, it looks up and reads one row per run.
+ */
 final class BatchLookup {
     private final ExpressionScope scope;
-    private final LookupTable table;
+    private final Supplier<ReferenceVersion> versions;
+    private final KeyMatcher matcher;
     private final boolean outer;
     private final BoundColumns keyColumns;
+    private final Vector[] runKeys;
     private final Supplier<Matches> matches;
-    private final Map<PackedColumns, Supplier<Vector>> packedRowsByTable = new HashMap<>();
 
     private static final class Matches {
-        /** Is 0 for a row without a match. */
+        /** The reference row of each run if {@link #byRun}, and else of each row. Without a match, it is any readable row. */
         final int[] tableRows = new int[Vector.BATCH_CAPACITY];
 
         final RowMask matchedRows = new RowMask();
+        final Runs runs = new Runs();
+        boolean byRun;
+        int count;
     }
 
-    BatchLookup(PhysicalOperator.LookupJoin join, LookupTable table, ExpressionScope scope) {
+    /** {@code versions} returns the version of the table that the current batch joins. */
+    BatchLookup(PhysicalOperator.LookupJoin join, Supplier<ReferenceVersion> versions, ExpressionScope scope) {
         this.scope = scope;
-        this.table = table;
+        this.versions = versions;
+        matcher = scope.share(List.of(KeyMatcher.class, join.table()), () -> new KeyMatcher(join.table()));
         outer = join.outer();
         keyColumns = new BoundColumns(join.keys(), scope);
+        runKeys = join.keys().stream().map(key -> new Vector(key.type())).toArray(Vector[]::new);
         Supplier<Matches> matchBuffer = scope.getBorrower().bindBuffer(Matches.class, Matches::new);
         matches = scope.cachePerBatch(() -> findMatches(matchBuffer.get()));
         for (int index = 0; index < join.columnNames().size(); index++) {
-            Vector source = table.getColumn(index);
-            Supplier<Vector> buffer = scope.getBorrower().bindVector(source.getType());
-            PackedColumns.Field field = table.findPackedField(source);
-            ColumnReader matched =
-                    field == null ? () -> gatherColumn(source, buffer.get()) : bindField(source, field, buffer);
-            scope.defineColumn(
-                    new ColumnReference(join.columnNames().get(index), source.getType()),
-                    () -> markUnmatchedRows(matched.read()));
+            var column = new ColumnReference(
+                    join.columnNames().get(index),
+                    join.table().columns().get(index).type());
+            defineColumn(column, index);
         }
     }
 
@@ -62,44 +67,82 @@ final class BatchLookup {
                 .collect(Collectors.joining("|"));
     }
 
+    private void defineColumn(ColumnReference column, int index) {
+        Supplier<Vector> buffer = scope.getBorrower().bindVector(column.type());
+        Vector runValues = new Vector(column.type());
+        JoinedStrings strings = column.type().kind() == TypeKind.VARCHAR ? new JoinedStrings(index) : null;
+        scope.defineColumn(column, () -> markUnmatchedRows(readColumn(index, strings, runValues, buffer.get())));
+    }
+
     private Matches findMatches(Matches found) {
         int rowCount = scope.getRowCount();
-        int[] tableRows = found.tableRows;
-        table.findRows(keyColumns.readVectors(), rowCount, tableRows);
+        Vector[] keys = keyColumns.readVectors();
+        found.byRun = found.runs.tryFindLongRuns(keys, rowCount);
+        found.count = found.byRun ? found.runs.getCount() : rowCount;
+        for (int index = 0; found.byRun && index < keys.length; index++) {
+            runKeys[index].gather(keys[index], found.runs.getStarts(), found.count);
+        }
+        ReferenceVersion version = versions.get();
+        matcher.findRows(version, found.byRun ? runKeys : keys, found.count, found.tableRows);
+
         found.matchedRows.selectAll(rowCount);
         int signBits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            signBits |= tableRows[row];
+        for (int i = 0; i < found.count; i++) {
+            signBits |= found.tableRows[i] - 1;
         }
-        long[] maskWords = found.matchedRows.getWords();
-        for (int row = 0; signBits < 0 && row < rowCount; row++) {
-            maskWords[row / Long.SIZE] ^= (long) (tableRows[row] >>> 31) << row;
-            tableRows[row] = Math.max(tableRows[row], 0);
+        if (signBits < 0) {
+            // Zeros in place of real values would send a whole batch of quotients to the code for errors.
+            removeUnmatchedRows(
+                    found,
+                    Math.min(version.getBounds().firstRow(), version.getBounds().endRow() - 1));
         }
         return found;
     }
 
-    private Vector gatherColumn(Vector source, Vector target) {
-        Prefetcher.prefetchTable(source.getWords(), source.getWords().length, scope.getRowCount());
-        target.gather(source, matches.get().tableRows, scope.getRowCount());
+    private static void removeUnmatchedRows(Matches found, int substituteRow) {
+        int[] tableRows = found.tableRows;
+        long[] maskWords = found.matchedRows.getWords();
+        int[] starts = found.runs.getStarts();
+        for (int i = 0; i < found.count; i++) {
+            int missing = (tableRows[i] - 1) >>> 31;
+            tableRows[i] |= -missing & substituteRow;
+            if (!found.byRun) {
+                maskWords[i / Long.SIZE] ^= (long) missing << i;
+            } else if (missing != 0) {
+                for (int row = starts[i]; row < starts[i + 1]; row++) {
+                    maskWords[row / Long.SIZE] ^= 1L << row;
+                }
+            }
+        }
+    }
+
+    private Vector readColumn(int index, @Nullable JoinedStrings strings, Vector runValues, Vector target) {
+        Matches found = matches.get();
+        ReferenceVersion version = versions.get();
+        Vector values = found.byRun ? runValues : target;
+        version.gatherColumn(index, found.tableRows, found.count, values);
+        if (strings != null) {
+            target.setDictionary(strings.translateCodes(version, values.getWords(), found.count));
+        }
+        if (found.byRun) {
+            expandRuns(runValues, found.runs, target);
+        }
         return target;
     }
 
-    private ColumnReader bindField(Vector source, PackedColumns.Field field, Supplier<Vector> buffer) {
-        Supplier<Vector> packedRows = packedRowsByTable.computeIfAbsent(field.owner(), owner -> {
-            Supplier<Vector> packedBuffer = scope.getBorrower().bindVector(SqlType.BIGINT);
-            return scope.cachePerBatch(() -> gatherColumn(owner.getRows(), packedBuffer.get()));
-        });
-        return () -> {
-            Vector target = buffer.get();
-            target.reset(scope.getRowCount());
-            if (source.getType().kind() == TypeKind.VARCHAR) {
-                target.setDictionary(source.getDictionary());
+    private static void expandRuns(Vector runValues, Runs runs, Vector target) {
+        int[] starts = runs.getStarts();
+        target.reset(runs.getRowCount());
+        for (int run = 0; run < runs.getCount(); run++) {
+            long word = runValues.getWords()[run];
+            Arrays.fill(target.getWords(), starts[run], starts[run + 1], word);
+            if (runValues.getMark(run) != Vector.PRESENT) {
+                Arrays.fill(target.useMarks(), starts[run], starts[run + 1], Vector.NULL);
             }
-            field.unpackWords(packedRows.get().getWords(), scope.getRowCount(), target.getWords());
-            target.appendMarks(0, source, matches.get().tableRows, scope.getRowCount());
-            return target;
-        };
+            for (int row = starts[run]; runValues.isWide() && row < starts[run + 1]; row++) {
+                target.setWide(row, runValues.getHighWord(run), word);
+            }
+        }
     }
 
     /** An inner join removes the rows without a match, so its columns need no marks for them. */

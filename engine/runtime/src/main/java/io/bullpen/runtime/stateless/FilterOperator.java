@@ -4,6 +4,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
@@ -12,6 +13,7 @@ import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.expression.RowFilter;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PhysicalOperator.RowWise} operator. Nothing downstream runs for a batch in which it keeps no row. */
@@ -65,10 +67,14 @@ public final class FilterOperator implements Operator {
         return new FilterOperator(input, output, List.of(filter), null);
     }
 
+    /** {@code versions} returns the version of the table that the current batch joins. */
     public static FilterOperator ofJoin(
-            PhysicalOperator.LookupJoin plan, LookupTable table, ExpressionScope input, ExpressionScope output) {
+            PhysicalOperator.LookupJoin plan,
+            Supplier<ReferenceVersion> versions,
+            ExpressionScope input,
+            ExpressionScope output) {
         ExpressionScope origin = input.getOriginScope();
-        BatchLookup lookup = origin.share(plan, () -> new BatchLookup(plan, table, origin));
+        BatchLookup lookup = origin.share(plan, () -> new BatchLookup(plan, versions, origin));
         InnerJoinFilter filter =
                 plan.outer() ? null : new InnerJoinFilter(plan.table().name(), lookup);
         return new FilterOperator(input, output, filter == null ? List.of() : List.of(filter), filter);

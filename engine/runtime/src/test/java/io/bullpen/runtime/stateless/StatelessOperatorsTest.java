@@ -8,25 +8,28 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.plan.table.ReferenceWriter;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.ScopeFixture;
 import io.bullpen.runtime.state.RandomValues;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatelessOperatorsTest {
     private static final ColumnReference NAME = new ColumnReference("name", SqlType.VARCHAR);
@@ -50,13 +53,10 @@ class StatelessOperatorsTest {
                 .toList();
         ReferenceTable table =
                 new ReferenceTable("names", columns, List.of(0, 1).subList(0, keyCount));
-        ReferenceRows contents = new ReferenceRows(Stream.<List<Object>>of(List.of("a", 1L, 10L), List.of("b", 2L, 20L))
-                .collect(Collectors.toMap(row -> row.subList(0, keyCount), row -> row)));
+        ReferenceVersion contents = ReferenceVersion.of(table, List.of(List.of("a", 1L, 10L), List.of("b", 2L, 20L)));
         var join = new PhysicalOperator.LookupJoin(
                 table, List.<Expression>of(NAME, TIME).subList(0, keyCount), List.of("n", "t", "appended"), outer);
-        attachOperator(
-                FilterOperator.ofJoin(join, new LookupTable(table, contents), input.getScope(), createOutput()),
-                APPENDED);
+        attachOperator(FilterOperator.ofJoin(join, () -> contents, input.getScope(), createOutput()), APPENDED);
 
         input.sendBatch(new Object[][] {{"c", 1L}, {"b", 2L}, {null, 1L}});
         input.replaceDictionaries();
@@ -65,8 +65,55 @@ class StatelessOperatorsTest {
         assertThat(String.join(" ", rows)).isEqualTo(expected);
     }
 
+    /** The stream's dictionary outlives the versions, so the join must forget what it has cached for a changed key. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void followsChangesOfTheTable(int runLength) {
+        Random random = new Random(runLength);
+        var table = new ReferenceTable(
+                "names",
+                List.of(new Column("n", NAME.type(), false), new Column("label", NAME.type(), true)),
+                List.of(0));
+        var version = new AtomicReference<>(ReferenceVersion.of(table, List.of()));
+        var join = new PhysicalOperator.LookupJoin(table, List.of(NAME), List.of("n", "label"), true);
+        attachOperator(
+                FilterOperator.ofJoin(join, version::get, input.getScope(), createOutput()),
+                new ColumnReference("label", NAME.type()));
+        Map<String, String> labels = new HashMap<>();
+
+        for (int round = 0; round < 300; round++) {
+            ReferenceWriter writer = round % 70 == 0
+                    ? version.get().copyFrom(version.get().getBounds())
+                    : version.get().openWriter();
+            String changed = "k" + random.nextInt(30);
+            if (round % 100 == 99) {
+                writer.deleteAllRows();
+                labels.clear();
+            } else if (round % 4 == 0) {
+                writer.deleteRow(Arrays.asList(changed, null));
+                labels.remove(changed);
+            } else {
+                labels.put(changed, round % 7 == 0 ? null : "v" + round % 50);
+                writer.upsertRow(Arrays.asList(changed, labels.get(changed)));
+            }
+            version.set(writer.finishVersion());
+            List<String> keys = random.ints(20, 0, 30)
+                    .boxed()
+                    .flatMap(key -> Collections.nCopies(runLength, "k" + key).stream())
+                    .toList();
+            rows.clear();
+
+            input.sendBatch(keys.stream().map(key -> new Object[] {key, 1L}).toArray(Object[][]::new));
+
+            assertThat(rows)
+                    .isEqualTo(keys.stream()
+                            .map(key -> key + ":" + labels.get(key))
+                            .toList());
+        }
+    }
+
     @Test
-    void joinsColumnsThatSharePackedWords() {
+    void joinsColumnsOfEveryType() {
         Random random = new Random(1);
         List<Column> columns = new ArrayList<>(List.of(new Column("key", TIME.type(), false)));
         List<SqlType> types = List.of(
@@ -94,8 +141,8 @@ class StatelessOperatorsTest {
         var table = new ReferenceTable("wide", columns, List.of(0));
         var join = new PhysicalOperator.LookupJoin(
                 table, List.of(TIME), columns.stream().map(Column::name).toList(), true);
-        var operator = FilterOperator.ofJoin(
-                join, new LookupTable(table, new ReferenceRows(contents)), input.getScope(), createOutput());
+        ReferenceVersion version = ReferenceVersion.of(table, contents.values());
+        var operator = FilterOperator.ofJoin(join, () -> version, input.getScope(), createOutput());
         List<ColumnReader> readers = columns.stream()
                 .map(column -> input.getScope().bind(new ColumnReference(column.name(), column.type())))
                 .toList();

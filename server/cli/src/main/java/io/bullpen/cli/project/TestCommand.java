@@ -126,8 +126,7 @@ public final class TestCommand implements Callable<Integer> {
                         printNotice("%s: ignoring field \"%s\", which is not a column".formatted(file.name(), field)));
                 referenceRows.put(
                         table.name(),
-                        new ReferenceEntry(reference, List.of(edit.toChange(Long.MIN_VALUE)))
-                                .computeRows(Long.MAX_VALUE));
+                        new ReferenceEntry(reference, List.of(edit.toChange(Long.MIN_VALUE))).getNewestVersion());
             }
         }
     }

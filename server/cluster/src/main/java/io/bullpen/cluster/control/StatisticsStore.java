@@ -2,9 +2,9 @@ package io.bullpen.cluster.control;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.TaskDemand;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.statistics.SampleAnalyzer;
 import io.bullpen.statistics.StreamSample;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Holds the latest sample of each stream, and what the planner has computed from it. Any thread may call it, and only {@link #analyzeStream} blocks. */
@@ -23,7 +24,8 @@ public final class StatisticsStore {
 
     private record StoredSample(StreamSample sample, String topicId, long epochMillis) {}
 
-    private record Analysis(StreamSample sample, Map<String, ReferenceEntry> references, StreamStatistics statistics) {}
+    private record Analysis(
+            StreamSample sample, Map<String, ReferenceVersion> references, StreamStatistics statistics) {}
 
     public StatisticsStore copy() {
         StatisticsStore copy = new StatisticsStore();
@@ -63,11 +65,12 @@ public final class StatisticsStore {
             return StreamStatistics.createAssumed(taskCount);
         }
         Analysis analysis = analysesByTable.get(table);
-        Map<String, ReferenceEntry> references = catalog.references();
+        Map<String, ReferenceVersion> references = new TreeMap<>();
+        catalog.references().forEach((name, entry) -> references.put(name, entry.getNewestVersion()));
         if (analysis == null
                 || !analysis.sample().equals(sample)
                 || analysis.statistics().taskCount() != taskCount
-                || !analysis.references().equals(references)) {
+                || !areSimilar(analysis.references(), references)) {
             analysis = new Analysis(
                     sample,
                     references,
@@ -75,11 +78,23 @@ public final class StatisticsStore {
                             sample,
                             taskCount,
                             partition -> stream.getReaderShard(partition, taskCount),
-                            joined -> Objects.requireNonNull(references.get(joined.name()))
-                                    .computeRows(Long.MAX_VALUE)));
+                            joined -> Objects.requireNonNull(references.get(joined.name()))));
             analysesByTable.put(table, analysis);
         }
         return analysis.statistics();
+    }
+
+    /** Returns true if at most a hundredth of each table has changed, so that a stream of small changes causes few analyses. */
+    private static boolean areSimilar(Map<String, ReferenceVersion> earlier, Map<String, ReferenceVersion> later) {
+        return earlier.keySet().equals(later.keySet())
+                && earlier.entrySet().stream().allMatch(table -> {
+                    ReferenceVersion first = table.getValue();
+                    ReferenceVersion second = Objects.requireNonNull(later.get(table.getKey()));
+                    return first.getStorageId().equals(second.getStorageId())
+                            && first.getBounds().firstRow()
+                                    == second.getBounds().firstRow()
+                            && second.getBounds().endRow() - first.getBounds().endRow() <= first.getRowCount() / 100;
+                });
     }
 
     /** Returns the tasks that a dataflow of {@code table} has, or that its first one is expected to get. */

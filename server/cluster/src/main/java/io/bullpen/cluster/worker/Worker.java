@@ -420,7 +420,7 @@ public final class Worker implements AutoCloseable {
 
         private final List<Scheduler> uploadThreads;
         private final TaskSettings settings;
-        private final PlanCache planCache = new PlanCache();
+        private final PlanCache planCache = new PlanCache(catalogLog::getCatalog);
 
         private final DiskAccount disk;
 

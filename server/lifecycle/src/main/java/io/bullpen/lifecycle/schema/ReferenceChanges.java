@@ -2,8 +2,9 @@ package io.bullpen.lifecycle.schema;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.ChangeSplitter;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.HistoryEntry.Action;
+import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryGroup;
@@ -16,9 +17,8 @@ import io.bullpen.environment.Futures;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
-import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.sql.Statement.ObjectKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,60 +27,52 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
-/** Gives an edit of a reference table its event time. */
-public final class ReferenceChanges {
+/**
+ * Gives an edit of a reference table its event time, and records it. All parts of a large edit but the last are staged in
+ * transactions without a hold, so the steps wait for one small transaction.
+ *
+ * @param history is recorded with the last part
+ * @param commitCheck runs before each transaction, and may throw
+ */
+record ReferenceChanges(
+        String table, List<HistoryEntry> history, Runnable commitCheck, Function<StreamEntry, StreamTail> tails) {
     /** A change that is at most this far ahead of the output keeps its time, so that consecutive statements need no scan. */
     private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Output that is at most this old has no backlog. */
     private static final long MAX_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private ReferenceChanges() {}
-
-    public static CompletableFuture<RowEdit> editRows(
-            ChangeContext context,
-            String table,
-            Function<TableVersion, RowEdit> editor,
-            Function<StreamEntry, StreamTail> tails) {
-        ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
-        ReferenceBudget budget =
-                new ReferenceBudget(context.catalog(), context.control().getStatus());
-        try {
-            if (listReaders(context.catalog(), entry.table().name()).isEmpty()) {
-                budget.discountBytes(entry.estimateObsoleteBytes());
-            }
-            ReferenceRows rows = entry.computeRows(Long.MAX_VALUE);
-            RowEdit edit = editor.apply(new TableVersion(entry.table(), rows, budget::reserveBytes));
-            budget.reserveBytes(edit.estimateBytes());
-            ChangeContext recording = context.withHistory(
-                    Action.UPDATE, ObjectKind.TABLE, entry.table().name(), edit.formatSummary());
-            return recordEdit(recording, entry, simplifyEdit(entry, rows, edit), tails)
-                    .thenApply(_ -> edit)
-                    .whenComplete((_, _) -> budget.releaseBytes());
-        } catch (RuntimeException failure) {
-            budget.releaseBytes();
-            throw failure;
-        }
+    CompletableFuture<Catalog> recordEdit(ChangeContext context, RowEdit edit) {
+        return recordParts(context, new ChangeSplitter(edit.toChange(ReferenceEntry.STAGED_NANOS)), false);
     }
 
-    private static CompletableFuture<Catalog> recordEdit(
-            ChangeContext context, ReferenceEntry entry, RowEdit edit, Function<StreamEntry, StreamTail> tails) {
-        String table = entry.table().name();
-        if (edit.isEmpty()) {
-            return CompletableFuture.completedFuture(context.catalog());
+    private CompletableFuture<Catalog> recordParts(ChangeContext context, ChangeSplitter parts, boolean continuation) {
+        ReferenceEntry.Change part = parts.next();
+        LongFunction<CompletableFuture<List<CatalogChange>>> changes = timeNanos -> {
+            commitCheck.run();
+            List<CatalogChange> all = new ArrayList<>();
+            all.add(new CatalogChange.ChangeReference(table, part.withTime(timeNanos), continuation));
+            all.addAll(parts.hasNext() ? List.of() : history);
+            return CompletableFuture.completedFuture(all);
+        };
+        var noHold = new ClusterControl.Hold.Nothing();
+        if (parts.hasNext()) {
+            return context.recordAtCut(noHold, (_, _) -> changes.apply(ReferenceEntry.STAGED_NANOS))
+                    .thenComposeAsync(
+                            catalog -> recordParts(context.withCatalog(catalog), parts, true), context.executor());
         }
         return listReaders(context.catalog(), table).isEmpty()
-                ? context.recordChanges(
-                        List.of(new CatalogChange.ChangeReference(table, edit.toChange(Long.MIN_VALUE))))
-                : findEarliestNanos(context, entry, tails)
-                        .thenCompose(earliestNanos -> findBacklogEndNanos(context, table, tails)
-                                .thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
-                        .thenCompose(earliestNanos -> applyAtCut(context, table, edit, earliestNanos));
+                ? context.recordAtCut(noHold, (_, _) -> changes.apply(Long.MIN_VALUE))
+                : findEarliestNanos(context)
+                        .thenCompose(earliestNanos ->
+                                findBacklogEndNanos(context).thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
+                        .thenCompose(earliestNanos -> applyAtCut(context, changes, earliestNanos));
     }
 
-    private static List<QueryEntry> listReaders(Catalog catalog, String table) {
+    static List<QueryEntry> listReaders(Catalog catalog, String table) {
         return catalog.queries().values().stream()
                 .filter(query -> CatalogLookup.readsTable(query, table))
                 .toList();
@@ -90,26 +82,23 @@ public final class ReferenceChanges {
      * A change moves all later ones to its own time. That is right only for those that lie beyond both the clock and the
      * records of the readers' streams. Any other one has applied on time, even if no remaining reader has reached it.
      */
-    private static CompletableFuture<Long> findEarliestNanos(
-            ChangeContext context, ReferenceEntry entry, Function<StreamEntry, StreamTail> tails) {
+    private CompletableFuture<Long> findEarliestNanos(ChangeContext context) {
         Catalog catalog = context.catalog();
+        ReferenceEntry entry = CatalogLookup.requireReference(catalog, table);
         ClusterStatus status = context.control().getStatus();
-        long lastNanos = getLastChangeNanos(entry);
-        List<DataflowEntry> dataflows = listReaders(catalog, entry.table().name()).stream()
+        long lastNanos = entry.findLastChangeNanos(Long.MAX_VALUE);
+        List<DataflowEntry> dataflows = listReaders(catalog, table).stream()
                 .map(query -> CatalogLookup.getDataflow(catalog, query))
                 .distinct()
                 .toList();
-        long gapEndNanos = findAwaitedGapEndNanos(catalog, status, entry.table().name());
+        long gapEndNanos = findAwaitedGapEndNanos(catalog, status, table);
         if (gapEndNanos <= lastNanos
                 && dataflows.stream()
                         .anyMatch(dataflow -> lastNanos <= status.findPublishedNanos(dataflow) + MAX_DEFERRAL_NANOS)) {
             return CompletableFuture.completedFuture(lastNanos);
         }
         long nowNanos = context.control().raiseToWorkerClock(context.getNowNanos());
-        long lastPastNanos = entry.changes().stream()
-                .mapToLong(ReferenceEntry.Change::timeNanos)
-                .filter(timeNanos -> timeNanos <= nowNanos + MAX_DEFERRAL_NANOS)
-                .reduce(Long.MIN_VALUE, Math::max);
+        long lastPastNanos = entry.findLastChangeNanos(nowNanos + MAX_DEFERRAL_NANOS);
         return Futures.collectAll(dataflows.stream()
                         .flatMap(dataflow -> catalog.listStreams(dataflow).stream())
                         .distinct()
@@ -126,8 +115,7 @@ public final class ReferenceChanges {
      * Returns the time that the readers of {@code table} are catching up to, or {@code Long.MIN_VALUE} if the cut of a dataflow
      * in their groups is near it. Failed queries resume at a wall-clock time, so the clock stands for their backlog.
      */
-    private static CompletableFuture<Long> findBacklogEndNanos(
-            ChangeContext context, String table, Function<StreamEntry, StreamTail> tails) {
+    private CompletableFuture<Long> findBacklogEndNanos(ChangeContext context) {
         Catalog catalog = context.catalog();
         ClusterStatus status = context.control().getStatus();
         long nowNanos = context.getNowNanos();
@@ -188,8 +176,8 @@ public final class ReferenceChanges {
     }
 
     /** A replaced or dropped version whose dataflow has passed its end has joined the table up to that end, however far the dataflow has come. */
-    private static CompletableFuture<Catalog> applyAtCut(
-            ChangeContext context, String table, RowEdit edit, long earliestNanos) {
+    private CompletableFuture<Catalog> applyAtCut(
+            ChangeContext context, LongFunction<CompletableFuture<List<CatalogChange>>> changes, long earliestNanos) {
         ClusterStatus status = context.control().getStatus();
         Set<Integer> heldIds = listReaders(context.catalog(), table).stream()
                 .filter(query -> query.isCurrent()
@@ -214,25 +202,7 @@ public final class ReferenceChanges {
                                             .map(QueryFailure::computeEndNanos)
                                             .orElse(Long.MIN_VALUE)))
                             .reduce(Math.max(earliestCutNanos, earliestNanos), Math::max);
-                    return CompletableFuture.completedFuture(
-                            List.of(new CatalogChange.ChangeReference(table, edit.toChange(timeNanos))));
+                    return changes.apply(Math.min(timeNanos, ReferenceEntry.STAGED_NANOS - 1));
                 });
-    }
-
-    /** Returns an equivalent reload if {@code edit} deletes all of {@code rows}, so that the catalog does not store them again. */
-    private static RowEdit simplifyEdit(ReferenceEntry entry, ReferenceRows rows, RowEdit edit) {
-        var deletion = new ReferenceEntry.Change(Long.MAX_VALUE, false, edit.deletedRows(), List.of());
-        boolean deletesAllRows = !edit.deletedRows().isEmpty()
-                && edit.deletedRows().size() == rows.rowsByPrimaryKey().size()
-                && entry.applyChanges(rows, List.of(deletion))
-                        .rowsByPrimaryKey()
-                        .isEmpty();
-        return deletesAllRows ? new RowEdit(true, List.of(), edit.insertedRows()) : edit;
-    }
-
-    private static long getLastChangeNanos(ReferenceEntry entry) {
-        return entry.changes().isEmpty()
-                ? Long.MIN_VALUE
-                : entry.changes().getLast().timeNanos();
     }
 }

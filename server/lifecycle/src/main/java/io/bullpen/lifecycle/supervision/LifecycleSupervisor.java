@@ -23,6 +23,7 @@ public record LifecycleSupervisor(NodeEnvironment environment) implements QueryS
         new QuerySwitcher(control, term).start();
         new DropCompleter(control, environment, term).start();
         new QueryCollector(control, term).start();
+        new VersionCollector(control, term).start();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
@@ -69,6 +70,22 @@ public record ChangeContext(
                 Stream.concat(history.stream(), Stream.of(entry)).toList());
     }
 
+    /** Returns the context for a further transaction, given the {@code recorded} result of the previous one. */
+    public ChangeContext withCatalog(Catalog recorded) {
+        return new ChangeContext(
+                control,
+                log,
+                namespace,
+                clock,
+                executor,
+                recorded,
+                notices,
+                userName,
+                exemptDependents,
+                queueEntry,
+                history);
+    }
+
     public long getNowNanos() {
         return Duration.between(Instant.EPOCH, clock.instant()).toNanos();
     }
@@ -112,6 +129,7 @@ public record ChangeContext(
                 throw new CatalogChangedException();
             }
             return update.computeChanges(latest, earliestCutNanos)
+                    .thenApply(changes -> checkJoinedVersions(latest, changes))
                     .thenApply(changes -> changes.isEmpty()
                             ? changes
                             : beginCommit(Stream.concat(changes.stream(), history.stream())
@@ -159,6 +177,25 @@ public record ChangeContext(
     public CompletableFuture<Catalog> skipStatement(String reason) {
         notices.accept(reason + ", skipping");
         return CompletableFuture.completedFuture(catalog);
+    }
+
+    /** Returns {@code changes}, unless a new query would read rows from a time whose reference rows have been freed. */
+    private List<CatalogChange> checkJoinedVersions(Catalog latest, List<CatalogChange> changes) {
+        for (CatalogChange change : changes) {
+            if (change instanceof QueryEntry entry
+                    && !latest.queries().containsKey(entry.query().id())) {
+                for (ReferenceEntry table : latest.listJoinedTables(List.of(entry.query()))) {
+                    if (entry.getEntryNanos() != Long.MIN_VALUE) {
+                        table.requireVersion(entry.getEntryNanos());
+                    } else if (table.oldestNanos() != Long.MIN_VALUE) {
+                        notices.accept(
+                                "the versions of table \"%s\" before %s have been freed, so the query fails if its source has an earlier row"
+                                        .formatted(table.table().name(), Instant.EPOCH.plusNanos(table.oldestNanos())));
+                    }
+                }
+            }
+        }
+        return changes;
     }
 
     private static List<QueryEntry> listOpenQueries(Catalog catalog) {

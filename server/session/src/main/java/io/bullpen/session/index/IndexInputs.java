@@ -6,9 +6,11 @@ import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.schema.ReferenceBudget;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.plan.table.ReferenceWriter;
 import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.select.AggregateOrderCheck;
 import io.bullpen.session.select.LocalSelect;
@@ -48,21 +50,22 @@ public record IndexInputs(Indexes indexes, Catalog catalog, LogicalPlan plan) {
 
     private ReferenceEntry.Change copyRows(IndexEntry index, ReferenceTable table, MemoryCharge memory)
             throws InterruptedException {
-        List<List<@Nullable String>> texts = new ArrayList<>();
+        ReferenceWriter copy = new ReferenceWriter(table);
         try (IndexRows rows = IndexRows.openRows(indexes, index, table.columns(), null)) {
             for (var batch = rows.readBatch(); !batch.isEmpty(); batch = rows.readBatch()) {
+                long previousBytes = copy.getUsedBytes();
                 // A NULL key equals no other.
-                var joinable = batch.stream()
+                batch.stream()
                         .filter(row -> table.primaryKeyIndexes().stream().allMatch(key -> row.get(key) != null))
-                        .toList();
-                List<List<@Nullable String>> added =
-                        RowEdit.of(false, List.of(), joinable).insertedRows();
-                memory.addBytes(added.stream()
-                        .mapToLong(RowEdit::estimateInsertionBytes)
-                        .sum());
-                texts.addAll(added);
+                        .forEach(copy::upsertRow);
+                memory.addBytes(ReferenceBudget.HEAP_FACTOR * (copy.getUsedBytes() - previousBytes));
             }
         }
-        return new ReferenceEntry.Change(Long.MIN_VALUE, true, List.of(), texts);
+        ReferenceVersion version = copy.finishVersion();
+        return new ReferenceEntry.Change(
+                Long.MIN_VALUE,
+                true,
+                List.of(),
+                version.listTexts(1, version.getBounds().endRow()));
     }
 }

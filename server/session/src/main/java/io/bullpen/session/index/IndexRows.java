@@ -4,7 +4,6 @@ import io.bullpen.catalog.IndexEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Expressions;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
@@ -12,10 +11,7 @@ import io.bullpen.session.value.ValueConstraint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class IndexRows implements ResultCursor<List<@Nullable Object>> {
     /** How long a read waits for an index that is behind. */
     static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
-
-    /** A statement that names more keys scans the index. */
-    private static final int MAX_KEY_COUNT = 65_536;
 
     private final ReadBudget budget;
     private final int columnCount;
@@ -111,19 +104,8 @@ public final class IndexRows implements ResultCursor<List<@Nullable Object>> {
     }
 
     private static @Nullable List<byte[]> listKeys(IndexEntry index, Expression predicate) {
-        Map<String, Set<Object>> valuesByColumn = new HashMap<>();
-        for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-            ValueConstraint.of(conjunct)
-                    .ifPresent(constraint -> valuesByColumn.putIfAbsent(constraint.columnName(), constraint.values()));
-        }
-        List<Set<Object>> values = index.keyColumns().stream()
-                .map(valuesByColumn::get)
-                .filter(Objects::nonNull)
-                .toList();
-        boolean hasFewKeys =
-                values.stream().mapToDouble(set -> Math.max(1, set.size())).reduce(1, (product, size) -> product * size)
-                        <= MAX_KEY_COUNT;
-        return values.size() == index.keyColumns().size() && hasFewKeys ? combineKeys(values) : null;
+        List<Set<Object>> values = ValueConstraint.listKeyValues(index.keyColumns(), predicate);
+        return values == null ? null : combineKeys(values);
     }
 
     private static void addKeys(List<? extends Collection<Object>> values, List<Object> prefix, List<byte[]> keys) {

@@ -1,13 +1,13 @@
 package io.bullpen.session.project;
 
-import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.plan.table.ReferenceWriter;
 import io.bullpen.plan.table.Table;
 import io.bullpen.session.rows.CopyReader;
 import io.bullpen.session.rows.RowStatements;
@@ -93,12 +93,13 @@ public final class Project {
     }
 
     /** Returns the rows of each reference table for which the files have any INSERT or {@code \copy}. */
-    public Map<String, ReferenceRows> readRows(Consumer<String> notices) {
-        Map<String, ReferenceRows> rowsByTable = new LinkedHashMap<>();
+    public Map<String, ReferenceVersion> readRows(Consumer<String> notices) {
+        Map<String, ReferenceVersion> rowsByTable = new LinkedHashMap<>();
         for (RowSource source : rowSources) {
-            ReferenceRows earlier = rowsByTable.getOrDefault(source.table(), new ReferenceRows(Map.of()));
             rowsByTable.put(source.table(), source.declaration().locateErrors(() -> {
                 ReferenceTable table = requireReference(source.table());
+                ReferenceVersion earlier =
+                        rowsByTable.getOrDefault(source.table(), ReferenceVersion.of(table, List.of()));
                 RowEdit edit = source.reader().apply(new TableVersion(table, earlier), notices);
                 if (edit.getRowCount() == 0) {
                     throw new QueryException(
@@ -113,8 +114,9 @@ public final class Project {
                             SqlState.SYNTAX_ERROR,
                             "REPLACE contradicts the other rows that the files declare; remove it");
                 }
-                return new ReferenceEntry(table, List.of())
-                        .applyChanges(earlier, List.of(edit.toChange(Long.MIN_VALUE)));
+                ReferenceWriter writer = earlier.openWriter();
+                edit.insertedRows().forEach(texts -> writer.upsertRow(table.parseRow(texts)));
+                return writer.finishVersion();
             }));
         }
         return rowsByTable;
@@ -151,7 +153,10 @@ public final class Project {
             case Statement.CreateIndex create -> addObject(indexes, create.name(), declaration);
             case Statement.Insert insert ->
                 rowSources.add(new RowSource(
-                        declaration, insert.table(), (version, _) -> RowStatements.insertRows(insert, version)));
+                        declaration,
+                        insert.table(),
+                        (version, _) -> RowStatements.translateInsert(insert, version.getTable())
+                                .apply(version)));
             case Statement.CopyIn load
             when copy != null -> {
                 byte[] data = reader.apply(

@@ -10,7 +10,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.table.Definition;
-import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.SqlScript;
 import io.bullpen.sql.Statement;
@@ -36,7 +36,7 @@ public final class ProjectDiff {
     private final ClusterStatus status;
     private final SessionUser user;
     private final boolean prune;
-    private final Map<String, ReferenceRows> declaredRows;
+    private final Map<String, ReferenceVersion> declaredRows;
     /** The objects that the files lack and the user may drop. */
     private final Map<String, Statement.ObjectKind> undeclaredObjects = new TreeMap<>();
 

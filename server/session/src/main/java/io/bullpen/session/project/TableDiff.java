@@ -9,7 +9,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.plan.table.ColumnSource;
-import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.ColumnDefinition;
@@ -17,13 +18,13 @@ import io.bullpen.sql.Statement;
 import io.bullpen.sql.StreamDefinition;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that make one table match its declaration. */
@@ -58,23 +59,27 @@ final class TableDiff {
         }
     }
 
-    void compareRows(Catalog catalog, ReferenceRows rows, boolean prune) {
+    void compareRows(Catalog catalog, ReferenceVersion rows, boolean prune) {
+        ReferenceTable table = (ReferenceTable) statement.table();
         ReferenceEntry entry = catalog.references().get(name);
-        Map<List<Object>, List<@Nullable Object>> undeclared = new LinkedHashMap<>(
-                entry == null ? Map.of() : entry.computeRows(Long.MAX_VALUE).rowsByPrimaryKey());
+        ReferenceVersion stored = entry == null ? ReferenceVersion.of(table, List.of()) : entry.getNewestVersion();
         List<List<@Nullable Object>> deleted = new ArrayList<>();
         List<List<@Nullable Object>> inserted = new ArrayList<>();
-        rows.rowsByPrimaryKey().forEach((key, row) -> {
-            List<@Nullable Object> old = undeclared.remove(key);
+        rows.streamRows().forEach(row -> {
+            int oldRow = stored.findRow(table.extractKey(row));
+            List<@Nullable Object> old = oldRow == ReferenceVersion.NO_ROW ? null : stored.getRow(oldRow);
             if (!row.equals(old)) {
                 Optional.ofNullable(old).ifPresent(deleted::add);
                 inserted.add(row);
             }
         });
+        Stream<List<@Nullable Object>> undeclared =
+                stored.streamRows().filter(row -> rows.findRow(table.extractKey(row)) == ReferenceVersion.NO_ROW);
+        long keptCount = prune ? 0 : undeclared.count();
         if (prune) {
-            deleted.addAll(undeclared.values());
-        } else if (!undeclared.isEmpty()) {
-            changes.add(Change.ofKept(Statement.ObjectKind.TABLE, name, "rows not in the files: " + undeclared.size()));
+            undeclared.forEach(deleted::add);
+        } else if (keptCount > 0) {
+            changes.add(Change.ofKept(Statement.ObjectKind.TABLE, name, "rows not in the files: " + keptCount));
         }
         RowEdit edit = RowEdit.of(false, deleted, inserted);
         if (!edit.isEmpty()) {

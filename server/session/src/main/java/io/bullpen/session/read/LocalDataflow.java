@@ -17,51 +17,46 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
 import io.bullpen.state.MemoryExhaustedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One query, planned as for a cluster and run as a single task on the calling thread. */
 public final class LocalDataflow {
     static final DataFormat OUTPUT_FORMAT = DataFormat.AVRO;
 
-    private final PhysicalPlan physicalPlan;
-    private final LongFunction<Map<String, ReferenceRows>> referenceVersions;
-
-    /** The times of the changes to reference tables that no step has reached. */
-    private final Queue<Long> changeTimes = new PriorityQueue<>();
+    /** The tables whose changes end steps. */
+    private final List<ReferenceEntry> versionedTables;
 
     private final PageStore pages = PageStore.createUnlimited();
-    private TaskGraph graph;
+    private final TaskGraph graph;
+    private long firstRowNanos = Long.MIN_VALUE;
 
     /** Creates a dataflow that joins the newest version of each reference table. */
     LocalDataflow(LogicalPlan plan, long startNanos, Catalog catalog) {
-        this(plan, startNanos, computeReferenceRows(catalog, plan, Long.MAX_VALUE));
+        this(plan, startNanos, indexTables(listTables(catalog, plan), ReferenceEntry::getNewestVersion));
     }
 
     public LocalDataflow(LogicalPlan plan, long startNanos, Map<String, ReferenceRows> referenceRows) {
-        this(plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), _ -> referenceRows, startNanos);
+        this(plan, startNanos, Planner.chooseStrategy(plan, null, List.of()), referenceRows, List.of());
     }
 
     private LocalDataflow(
             LogicalPlan plan,
             long startNanos,
             Strategy strategy,
-            LongFunction<Map<String, ReferenceRows>> referenceVersions,
-            long firstRowNanos) {
+            Map<String, ReferenceRows> referenceRows,
+            List<ReferenceEntry> versionedTables) {
         StandingQuery query = new StandingQuery(0, "preview", plan, startNanos, strategy, OUTPUT_FORMAT, 1);
-        this.referenceVersions = referenceVersions;
-        physicalPlan = Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE);
-        graph = OperatorGraph.create(physicalPlan, referenceVersions.apply(firstRowNanos), 0, 1, pages);
+        this.versionedTables = versionedTables;
+        PhysicalPlan physicalPlan = Planner.buildPlan(plan.getStreams(), List.of(query), PlanChoices.NONE);
+        graph = OperatorGraph.create(physicalPlan, referenceRows, 0, 1, pages);
     }
 
     /**
@@ -69,18 +64,11 @@ public final class LocalDataflow {
      * is the one that filters keys before it builds their state.
      */
     static LocalDataflow createForReplay(LogicalPlan plan, long startNanos, Catalog catalog, long firstRowNanos) {
-        var dataflow = new LocalDataflow(
-                plan,
-                startNanos,
-                Strategy.SINGLE,
-                timeNanos -> computeReferenceRows(catalog, plan, timeNanos),
-                firstRowNanos);
-        plan.listReferenceTables().stream()
-                .flatMap(table -> catalog.getReference(table).changes().stream())
-                .map(ReferenceEntry.Change::timeNanos)
-                .filter(timeNanos -> timeNanos > firstRowNanos)
-                .distinct()
-                .forEach(dataflow.changeTimes::add);
+        List<ReferenceEntry> tables = listTables(catalog, plan);
+        tables.forEach(table -> table.requireVersion(firstRowNanos));
+        var dataflow =
+                new LocalDataflow(plan, startNanos, Strategy.SINGLE, indexTables(tables, table -> table), tables);
+        dataflow.firstRowNanos = firstRowNanos;
         return dataflow;
     }
 
@@ -88,15 +76,16 @@ public final class LocalDataflow {
     List<OutputChunk> runPendingRows(Step step, List<PendingRows> rows) {
         List<OutputChunk> chunks = new ArrayList<>();
         for (Position start = step.start(); step.end().isAbove(start); ) {
-            boolean cut = !changeTimes.isEmpty()
-                    && changeTimes.element() <= step.end().timeNanos();
-            Step part = new Step(start, cut ? Position.atTime(changeTimes.remove()) : step.end(), cut);
+            long startNanos = Math.max(start.timeNanos(), firstRowNanos);
+            long changeNanos = versionedTables.stream()
+                    .mapToLong(table -> table.findNextChangeNanos(startNanos))
+                    .reduce(Long.MAX_VALUE, Math::min);
+            boolean cut =
+                    changeNanos < Long.MAX_VALUE && changeNanos <= step.end().timeNanos();
+            Step part = new Step(start, cut ? Position.atTime(changeNanos) : step.end(), cut);
             rows.forEach(pending -> pending.beginStep(part));
             chunks.addAll(runStep(part, rows));
             start = part.end();
-            if (cut) {
-                graph = graph.switchPlan(physicalPlan, referenceVersions.apply(start.timeNanos()));
-            }
         }
         return chunks;
     }
@@ -137,11 +126,14 @@ public final class LocalDataflow {
         return graph.getRetainedBytes();
     }
 
-    private static Map<String, ReferenceRows> computeReferenceRows(Catalog catalog, LogicalPlan plan, long timeNanos) {
+    private static List<ReferenceEntry> listTables(Catalog catalog, LogicalPlan plan) {
+        return plan.listReferenceTables().stream().map(catalog::getReference).toList();
+    }
+
+    private static Map<String, ReferenceRows> indexTables(
+            List<ReferenceEntry> tables, Function<ReferenceEntry, ReferenceRows> rowSelector) {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
-        for (ReferenceTable table : plan.listReferenceTables()) {
-            rowsByTable.put(table.name(), catalog.getReference(table).computeRows(timeNanos));
-        }
+        tables.forEach(entry -> rowsByTable.put(entry.table().name(), rowSelector.apply(entry)));
         return rowsByTable;
     }
 }

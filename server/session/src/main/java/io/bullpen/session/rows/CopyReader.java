@@ -1,10 +1,13 @@
 package io.bullpen.session.rows;
 
 import io.bullpen.data.Column;
+import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.sql.Statement;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the data of {@code COPY FROM STDIN} to one edit, or names the first line that is invalid. */
 public final class CopyReader {
-    private final Statement.CopyIn statement;
+    private final CopyParser parser;
     private final List<Column> columns;
     private final RowEditBuilder edit;
     private final Consumer<String> notices;
@@ -20,20 +23,46 @@ public final class CopyReader {
     private @Nullable CopyLayout layout;
 
     public CopyReader(Statement.CopyIn statement, TableVersion version, Consumer<String> notices) {
-        this.statement = statement;
-        this.columns = ColumnLists.resolveColumns(version.table(), statement.columns());
+        this.columns = ColumnLists.resolveColumns(version.getTable(), statement.columns());
         this.edit = new RowEditBuilder(version);
         this.notices = notices;
         this.layout = statement.options().header() ? null : CopyLayout.ofPositions(columns);
-    }
-
-    public RowEdit readEdit(byte[] data) {
+        parser = new CopyParser(
+                statement.options(),
+                columns,
+                "COPY %s loaded nothing".formatted(statement.table()),
+                _ -> false,
+                (fields, _) -> addRecord(fields));
         if (statement.options().replace()) {
             edit.deleteAllRows();
         }
-        CopyParser parser =
-                new CopyParser(statement.options(), columns, "COPY %s loaded nothing".formatted(statement.table()));
-        parser.parseRecords(data, (fields, _) -> addRecord(fields));
+    }
+
+    /** Returns {@code edit}, which was read for the version {@code base} of {@code table}, if it is valid for {@code version} too. */
+    public static RowEdit rebaseEdit(RowEdit edit, ReferenceTable table, ReferenceVersion base, TableVersion version) {
+        if (!version.getTable().equals(table)) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "table \"%s\" was replaced during COPY, so nothing was loaded; repeat the statement"
+                            .formatted(table.name()));
+        }
+        if (!edit.truncate() && !version.hasRowsOf(base)) {
+            edit.insertedRows().forEach(texts -> RowEditBuilder.requireNewKey(version, table.parseRow(texts)));
+        }
+        return edit;
+    }
+
+    public RowEdit readEdit(byte[] data) {
+        addData(data);
+        return finishEdit();
+    }
+
+    public void addData(byte[] data) {
+        parser.addData(data);
+    }
+
+    public RowEdit finishEdit() {
+        parser.finishData();
         RowEdit result = edit.build();
         if (result.truncate() && result.getRowCount() == 0) {
             throw parser.createError(

@@ -11,8 +11,8 @@ import io.bullpen.data.SqlState;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.lifecycle.schema.TableVersion;
-import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.ValueText;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +39,7 @@ public record DataFile(String name, String text) {
 
     /** Returns the rows of {@code table}. {@code unknownFields} receives each name that is not a column's. */
     public RowEdit readReferenceRows(ReferenceTable table, Consumer<String> unknownFields) {
-        RowEditBuilder edit = new RowEditBuilder(new TableVersion(table, new ReferenceRows(Map.of())));
+        RowEditBuilder edit = new RowEditBuilder(new TableVersion(table, ReferenceVersion.of(table, List.of())));
         TotalsDetector totals = new TotalsDetector();
         readRows(
                 table.columns(),
@@ -138,8 +138,9 @@ public record DataFile(String name, String text) {
                 return keepsAllRows && layout != null && fields.size() >= layout.fieldCount();
             }
         };
-        new CopyParser(CSV_OPTIONS, columns, name)
-                .parseRecords(text.getBytes(StandardCharsets.UTF_8), records::isRow, records);
+        CopyParser parser = new CopyParser(CSV_OPTIONS, columns, name, records::isRow, records);
+        parser.addData(text.getBytes(StandardCharsets.UTF_8));
+        parser.finishData();
     }
 
     /** A header that both lacks a column and has an unknown field is probably misspelled, or a title, or data. */

@@ -14,7 +14,6 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
 import io.bullpen.formats.RecordFormat;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
-import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ColumnSource;
@@ -134,17 +133,14 @@ public final class ObjectDescription {
                 entry.table().primaryKeyIndexes().stream()
                         .map(index -> columns.get(index).name())
                         .collect(Collectors.joining(", ")));
-        addProperty("rows", countRows(entry));
+        addProperty("rows", entry.getNewestVersion().getRowCount());
         if (!entry.changes().isEmpty()) {
             addProperty(
-                    "valid from",
-                    StatusViews.formatTime(entry.changes().getLast().timeNanos(), "the beginning"));
+                    "valid from", StatusViews.formatTime(entry.findLastChangeNanos(Long.MAX_VALUE), "the beginning"));
         }
-    }
-
-    /** Synchronized, because each call builds a copy of the table outside the read budget. */
-    private static synchronized int countRows(ReferenceEntry entry) {
-        return TableVersion.ofNewest(entry).listRows().size();
+        if (entry.oldestNanos() > Long.MIN_VALUE) {
+            addProperty("versions since", StatusViews.formatTime(entry.oldestNanos(), "the beginning"));
+        }
     }
 
     private void addDefinition(Definition definition) {

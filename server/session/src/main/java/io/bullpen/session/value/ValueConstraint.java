@@ -5,13 +5,18 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A conjunct that restricts one column to a set of constants.
@@ -19,6 +24,26 @@ import java.util.Set;
  * @param values boxed values of the column, without NULL
  */
 public record ValueConstraint(String columnName, Set<Object> values) {
+    /** A statement that names more keys scans all rows. */
+    private static final int MAX_KEY_COUNT = 65_536;
+
+    /** Returns the values that {@code predicate} allows in each of {@code keyColumns}, or null unless they combine to few keys. */
+    public static @Nullable List<Set<Object>> listKeyValues(List<String> keyColumns, Expression predicate) {
+        Map<String, Set<Object>> valuesByColumn = new HashMap<>();
+        for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+            of(conjunct)
+                    .ifPresent(constraint -> valuesByColumn.putIfAbsent(constraint.columnName(), constraint.values()));
+        }
+        List<Set<Object>> values = keyColumns.stream()
+                .map(valuesByColumn::get)
+                .filter(Objects::nonNull)
+                .toList();
+        boolean hasFewKeys =
+                values.stream().mapToDouble(set -> Math.max(1, set.size())).reduce(1, (product, size) -> product * size)
+                        <= MAX_KEY_COUNT;
+        return values.size() == keyColumns.size() && hasFewKeys ? values : null;
+    }
+
     /** Returns the constraint that equals {@code conjunct}, if there is one. */
     public static Optional<ValueConstraint> of(Expression conjunct) {
         if (!(conjunct instanceof Call(ScalarFunction function, List<Expression> operands, var _))) {

@@ -1,12 +1,16 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.runtime.Step;
@@ -20,7 +24,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -138,10 +141,14 @@ public final class SqlCostBenchmark {
     }
 
     private static ReferenceRows createSymbols() {
-        Map<List<Object>, List<Object>> rows = new LinkedHashMap<>();
-        IntStream.range(0, SYMBOL_COUNT)
-                .forEach(index -> rows.put(List.of("S" + index), List.of("S" + index, "Energy", "Oil")));
-        return new ReferenceRows(rows);
+        List<Column> columns = Stream.of("symbol", "sector", "industry")
+                .map(name -> new Column(name, SqlType.VARCHAR, false))
+                .toList();
+        return ReferenceVersion.of(
+                new ReferenceTable("symbols", columns, List.of(0)),
+                IntStream.range(0, SYMBOL_COUNT)
+                        .mapToObj(index -> List.of("S" + index, "Energy", "Oil"))
+                        .toList());
     }
 
     private void printCosts(Construct construct) {

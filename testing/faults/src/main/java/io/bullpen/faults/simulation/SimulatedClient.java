@@ -413,8 +413,11 @@ final class SimulatedClient {
         for (int key = 0; key < SimulatedFeed.KEY_COUNT - 1; key++) {
             rows.add(List.of("k" + key, "c" + random.nextInt(3)));
         }
-        return cluster.editCatalog(editor ->
-                editor.editRows("names", _ -> RowEdit.of(true, List.of(), rows), SimulatedCluster.USER, _ -> {}));
+        // The rows decide, so that the other choices of a seed do not depend on the kind of change.
+        RowEdit edit = rows.getFirst().contains("c0")
+                ? RowEdit.of(false, rows.subList(0, 1), rows.subList(2, rows.size()))
+                : RowEdit.of(true, List.of(), rows);
+        return cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {}));
     }
 
     /** A fault may make a statement fail, but only with an error that is meant for users. */

@@ -50,7 +50,7 @@ class PlanWarmerTest extends ClusterFixture {
         AtomicInteger remainingCount = new AtomicInteger(stepCount);
         try (PageStore pages = PageStore.createUnlimited()) {
             return new PlanWarmer(
-                            new PlanCache(),
+                            new PlanCache(this::getCatalog),
                             getCatalog(),
                             getProgress("warmed").progress().dataflow(),
                             new BatchLoopback(new PagePool(), CompressionType.LZ4),

@@ -54,7 +54,7 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
                 window.createSample(),
                 plannedTaskCount,
                 partition -> GraphTasks.getReaderTask(partition, plannedTaskCount),
-                table -> Objects.requireNonNull(referenceRows.get(table.name())));
+                table -> Objects.requireNonNull(referenceRows.get(table.name())).getVersion(Long.MAX_VALUE));
         // The sample spans too little time to show the rate.
         return new FeedSample(
                 taskCount,

@@ -7,6 +7,7 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceWriter;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.planner.Partitioning;
@@ -23,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +33,6 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The queries and reference rows of a workload, as the catalog would record them.
@@ -121,16 +119,16 @@ record PlannedWorkload(
     }
 
     private static ReferenceRows readRows(ReferenceTable table, Path csvFile) throws IOException {
-        Map<List<Object>, List<@Nullable Object>> rows = new LinkedHashMap<>();
+        ReferenceWriter rows = new ReferenceWriter(table);
         try (CSVParser parser = CSVParser.parse(csvFile, StandardCharsets.UTF_8, CSVFormat.DEFAULT)) {
-            for (CSVRecord record : parser.stream().skip(1).toList()) {
-                List<Object> values = IntStream.range(0, table.columns().size())
-                        .mapToObj(i -> ValueText.parseValue(
-                                record.get(i), table.columns().get(i).type()))
-                        .toList();
-                rows.put(table.primaryKeyIndexes().stream().map(values::get).toList(), new ArrayList<>(values));
-            }
+            parser.stream()
+                    .skip(1)
+                    .forEach(record -> rows.upsertRow(IntStream.range(
+                                    0, table.columns().size())
+                            .mapToObj(i -> ValueText.parseValue(
+                                    record.get(i), table.columns().get(i).type()))
+                            .toList()));
         }
-        return new ReferenceRows(rows);
+        return rows.finishVersion();
     }
 }

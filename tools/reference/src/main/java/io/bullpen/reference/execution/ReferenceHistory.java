@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Every version of every row of a reference table. It is immutable once constructed. */
 final class ReferenceHistory {
+    private final ReferenceEntry entry;
     private final ReferenceTable table;
     private final Map<List<@Nullable Object>, Version> latestVersions = new HashMap<>();
 
@@ -21,6 +22,7 @@ final class ReferenceHistory {
             @Nullable Version previous) {}
 
     ReferenceHistory(ReferenceEntry entry) {
+        this.entry = entry;
         table = entry.table();
         for (ReferenceEntry.Change change : entry.changes()) {
             long timeNanos = change.timeNanos();
@@ -40,6 +42,7 @@ final class ReferenceHistory {
 
     @Nullable
     Object @Nullable [] findRow(List<@Nullable Object> key, long timeNanos) {
+        entry.requireVersion(timeNanos);
         Version version = latestVersions.get(key);
         while (version != null && version.timeNanos() > timeNanos) {
             version = version.previous();

@@ -1,0 +1,79 @@
+package io.bullpen.lifecycle.supervision;
+
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.CatalogChange;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.lifecycle.schema.ReferenceBudget;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Frees the older half of a reference table's earlier versions when they exceed their allowance. Until then they serve the
+ * verifier and queries that start in the past. A version that a recovery or a resumption could join is never freed.
+ */
+record VersionCollector(ClusterControl control, Scope term) {
+    private static final int POLL_MILLIS = 2000;
+    private static final long MIN_ALLOWED_BYTES = 128 << 20;
+
+    /** A large table keeps this many complete reloads, if there is room. */
+    private static final int ALLOWED_RELOAD_COUNT = 2;
+
+    void start() {
+        term.repeatWithDelay(
+                POLL_MILLIS,
+                () -> listChanges(control.getCatalog()).isEmpty()
+                        ? CompletableFuture.allOf()
+                        : control.recordChanges(this::listChanges));
+    }
+
+    private List<CatalogChange> listChanges(Catalog catalog) {
+        return catalog.references().values().stream()
+                .flatMap(entry -> findChange(catalog, entry))
+                .limit(1)
+                .toList();
+    }
+
+    private Stream<CatalogChange> findChange(Catalog catalog, ReferenceEntry entry) {
+        long obsoleteBytes = entry.estimateBytesBefore(Long.MAX_VALUE);
+        long allowedBytes = Math.max(MIN_ALLOWED_BYTES, ALLOWED_RELOAD_COUNT * (entry.getUsedBytes() - obsoleteBytes));
+        try (var budget = new ReferenceBudget(catalog, control.getStatus(), entry)) {
+            // Every node copies the rows that remain, so that has to free a good part of the table.
+            long minFreedBytes = Math.max(1, entry.getUsedBytes() / 8);
+            if (obsoleteBytes < Math.max(minFreedBytes, Math.min(allowedBytes, budget.getFreeBytes()))) {
+                return Stream.empty();
+            }
+            long timeNanos = Math.min(
+                    entry.findTimeToFree(Math.max(minFreedBytes, obsoleteBytes / 2)),
+                    findNeededNanos(catalog, entry.table().name()));
+            return entry.estimateBytesBefore(timeNanos) < minFreedBytes
+                    ? Stream.empty()
+                    : Stream.of(new CatalogChange.FreeVersions(entry.table().name(), timeNanos));
+        }
+    }
+
+    private long findNeededNanos(Catalog catalog, String table) {
+        return catalog.queries().values().stream()
+                .filter(query -> CatalogLookup.readsTable(query, table))
+                .mapToLong(query -> findNeededNanos(catalog, query))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private long findNeededNanos(Catalog catalog, QueryEntry query) {
+        long checkpointNanos = control.getStatus()
+                .findCheckpoint(CatalogLookup.getDataflow(catalog, query))
+                .timeNanos();
+        boolean mayRun = query.isCurrent()
+                || !query.isFinishedAt(checkpointNanos)
+                || catalog.findFailure(query.topic())
+                        .filter(failure -> failure.computeEndNanos() > checkpointNanos || failure.delaysRemoval())
+                        .isPresent();
+        return mayRun
+                ? Math.max(query.query().startNanos(), Math.min(checkpointNanos, query.endNanos()))
+                : Long.MAX_VALUE;
+    }
+}
