@@ -19,7 +19,7 @@ public final class PageFile {
     private final List<StatePage> restoredPages = new ArrayList<>();
     private final AtomicInteger missingPageCount = new AtomicInteger();
     private final AtomicLong referencedBytes = new AtomicLong();
-    private volatile @Nullable Supplier<ByteSlice> source;
+    private volatile @Nullable Runnable fetcher;
     private volatile boolean retired;
     private int frozenBytes;
 
@@ -80,9 +80,14 @@ public final class PageFile {
         return missingPageCount.get() > 0;
     }
 
-    /** Lets the spaces be used before {@link #loadPages}. Each thread that then needs a missing page calls {@code contents}. */
+    /** Lets the spaces be used before {@link #loadPages}. Each thread that then needs a missing page runs {@code loader}, which calls that. */
+    public void setFetcher(Runnable loader) {
+        fetcher = loader;
+    }
+
+    /** Is {@link #setFetcher} with a loader that reads {@code contents}. */
     public void setSource(Supplier<ByteSlice> contents) {
-        source = contents;
+        setFetcher(() -> loadPages(contents.get()));
     }
 
     /** Gives the missing pages their bytes. It can be repeated after a {@link MemoryExhaustedException}. */
@@ -127,10 +132,10 @@ public final class PageFile {
     }
 
     void fetchPages() {
-        Supplier<ByteSlice> contents = source;
-        if (contents == null) {
+        Runnable loader = fetcher;
+        if (loader == null) {
             throw new IllegalStateException("page file %d is neither loaded nor has a source".formatted(number));
         }
-        loadPages(contents.get());
+        loader.run();
     }
 }

@@ -14,6 +14,7 @@ import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
+import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.environment.log.WriterIdParser;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -151,6 +153,20 @@ final class SimulatedLogClient implements LogService {
     @Override
     public LogReader openReader(long maxThrottleMillis) {
         return new Reader(maxThrottleMillis);
+    }
+
+    /** It takes no simulated time. */
+    @Override
+    public void scanBlocking(
+            LogPartition partition, OffsetRange range, long expectedBytes, Consumer<RecordCursor> visitor) {
+        log.authenticateClient();
+        if (!log.getPartition(partition).isOnline() || log.drawFailure()) {
+            throw new LogException(LogException.Reason.UNAVAILABLE, "cannot read " + partition, null);
+        }
+        RecordCursor records = log.readCommitted(partition, range.start()).records();
+        while (records.advance() && records.getOffset() < range.end()) {
+            visitor.accept(records);
+        }
     }
 
     @Override

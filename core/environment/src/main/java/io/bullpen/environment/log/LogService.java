@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /**
  * A partitioned, transactional log with the semantics of Kafka. Any thread may call it, and no call blocks. Futures
@@ -77,6 +79,20 @@ public interface LogService extends AutoCloseable {
 
     /** Returns a reader whose fetches fail once quotas have delayed them by more than {@code maxThrottleMillis} in all. */
     LogReader openReader(long maxThrottleMillis);
+
+    /**
+     * Calls {@code visitor} for each committed record in {@code range}, which has about {@code expectedBytes}. It is the one call
+     * that blocks, for a thread that cannot continue without the records. No transaction below the range's end may be open.
+     */
+    default void scanBlocking(
+            LogPartition partition, OffsetRange range, long expectedBytes, Consumer<RecordCursor> visitor) {
+        try (LogReader reader = openReader()) {
+            PartitionScanner.scanRange(reader, Runnable::run, partition, range, expectedBytes, visitor)
+                    .join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
 
     /** Returns a reader for records that are about to expire. Under a quota, it backs off less than other readers. */
     default LogReader openPriorityReader() {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reads each {@link RemoteTopic} from its own cluster. Everything else, and every write, goes to the home cluster. */
@@ -100,6 +101,12 @@ public final class RoutingLogService implements LogService {
     @Override
     public LogReader openReader(long maxThrottleMillis) {
         return new RoutingReader(log -> log.openReader(maxThrottleMillis));
+    }
+
+    @Override
+    public void scanBlocking(
+            LogPartition partition, OffsetRange range, long expectedBytes, Consumer<RecordCursor> visitor) {
+        home.scanBlocking(partition, range, expectedBytes, visitor);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogReader;
 import io.bullpen.environment.log.OffsetRange;
@@ -39,7 +40,7 @@ public final class CheckpointReader {
     private final String topic;
     private final long maxFetchBytes;
 
-    /** {@code maxFetchBytes} bounds the bytes in flight. Files in the blob store stay readable after {@code reader} is closed. */
+    /** {@code maxFetchBytes} bounds the bytes in flight. Blocking reads work after {@code reader} is closed. */
     public CheckpointReader(CheckpointStorage storage, Scope scope, LogReader reader, int ownerId, long maxFetchBytes) {
         this.storage = storage;
         this.scope = scope;
@@ -132,12 +133,25 @@ public final class CheckpointReader {
                 .thenApply(_ -> parts.readBytes(0, Integer.MAX_VALUE));
     }
 
-    /** Is {@link #readBytes} for a file in the blob store, on the calling thread and without retries. */
+    /** Is {@link #readBytes} on the calling thread, without the connection of this reader, and without retries of a blob. */
     ByteSlice readBytesBlocking(StateFile file) {
         PageList parts = new PageList();
-        for (String key : file.listBlobKeys()) {
-            parts.addPage(
-                    Page.of(getBlobCalls(file).runBlocking("read state file " + key, store -> readBlob(store, key))));
+        if (file.isInBlobStore()) {
+            for (String key : file.listBlobKeys()) {
+                parts.addPage(Page.of(
+                        getBlobCalls(file).runBlocking("read state file " + key, store -> readBlob(store, key))));
+            }
+        } else {
+            try {
+                storage.log()
+                        .scanBlocking(
+                                new LogPartition(topic, file.partition()),
+                                file.offsets(),
+                                file.byteCount(),
+                                createVisitor(file, part -> parts.addPage(Page.of(part))));
+            } catch (LogException failure) {
+                throw (RuntimeException) translateFailure(file, failure);
+            }
         }
         checkLength(file, parts.getLength());
         return parts.readBytes(0, Integer.MAX_VALUE);
@@ -166,17 +180,24 @@ public final class CheckpointReader {
     }
 
     private CompletableFuture<Void> readRecords(StateFile file, OffsetRange offsets, Consumer<ByteSlice> consumer) {
-        Consumer<RecordCursor> visitor = record -> {
+        LogPartition partition = new LogPartition(topic, file.partition());
+        long expectedBytes = Math.min(file.byteCount(), maxFetchBytes);
+        return PartitionScanner.scanRange(
+                        reader, scope, partition, offsets, expectedBytes, createVisitor(file, consumer))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(file, failure)));
+    }
+
+    private Consumer<RecordCursor> createVisitor(StateFile file, Consumer<ByteSlice> consumer) {
+        return record -> {
             ByteSlice key = record.getKey();
             if (key != null && key.decodeUtf8().equals(file.name())) {
                 consumer.accept(decodeRecord(file, record));
             }
         };
-        LogPartition partition = new LogPartition(topic, file.partition());
-        return PartitionScanner.scanRange(
-                        reader, scope, partition, offsets, Math.min(file.byteCount(), maxFetchBytes), visitor)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        MissingData.translateFailure("the records of state file " + file.name(), failure)));
+    }
+
+    private static Throwable translateFailure(StateFile file, Throwable failure) {
+        return MissingData.translateFailure("the records of state file " + file.name(), failure);
     }
 
     private ByteSlice decodeRecord(StateFile file, RecordCursor record) {

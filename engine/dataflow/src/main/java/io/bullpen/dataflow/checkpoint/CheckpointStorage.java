@@ -1,10 +1,13 @@
 package io.bullpen.dataflow.checkpoint;
 
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.log.LogService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +22,23 @@ public record CheckpointStorage(
         LogService log, Namespace namespace, @Nullable BlobStore blobs) {
     private static final Pattern OWNER_PATTERN = Pattern.compile("(\\d{1,9})/");
 
+    /** Exceeds the duration of a planned handover. A replica that lives longer would keep ever more garbage. */
+    private static final long START_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(90);
+
     /** Returns the prefix of this cluster's blobs. The ID of the catalog topic keeps clusters with equal namespaces apart. */
     public CompletableFuture<String> findClusterPrefix() {
         return log.awaitTopic(namespace.getCatalogPartition().topic())
                 .thenApply(
                         topic -> namespace.prefix() + "." + topic.orElseThrow().id() + "/");
+    }
+
+    /**
+     * Returns true if the files of a standby's {@code start} are kept although {@code last} is complete, so that the standby need not
+     * upload their pages again if it takes over. The leader and the standby both decide by this, and so need no message.
+     */
+    public static boolean retainsStart(Checkpoint start, Checkpoint last) {
+        return last.position().timeNanos()
+                <= SaturatingMath.addSaturated(start.position().timeNanos(), START_RETENTION_NANOS);
     }
 
     public static String formatOwnerPrefix(String clusterPrefix, int ownerId) {

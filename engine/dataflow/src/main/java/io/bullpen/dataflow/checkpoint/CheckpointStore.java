@@ -14,17 +14,20 @@ import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.state.PageFile;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +48,11 @@ public final class CheckpointStore {
     private final TaskSettings settings;
     private final CheckpointStorage storage;
     private final Scope scope;
+
+    /** Uploads advance here, so that they neither wait for a step nor delay one. */
+    private final Scope uploadScope;
+
+    private final Executor fetchExecutor;
     private final PageStore pages;
     private final LogWriter writer;
     private final CheckpointWriter files;
@@ -53,6 +61,9 @@ public final class CheckpointStore {
 
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
+
+    /** The files of the checkpoint from which a standby has started. */
+    private final List<PageFile> startFiles = new ArrayList<>();
 
     private long lastStep;
 
@@ -72,8 +83,13 @@ public final class CheckpointStore {
         this.writer = writer;
         settings = host.getSettings();
         storage = new CheckpointStorage(host.getLog(), host.getNamespace(), host.getBlobStore());
-        files = new CheckpointWriter(
-                storage, scope, writer, host.getUploadThread(task.shard()), settings.maxStepBytes());
+        fetchExecutor = storage.blobs() == null
+                ? host.getTransferExecutor()
+                : storage.blobs().getExecutor();
+        Scheduler uploadThread = host.getUploadThread(task.shard());
+        uploadScope = new Scope(uploadThread, failure -> scope.execute(() -> scope.fail(failure)));
+        scope.addCloseAction(() -> uploadThread.execute(uploadScope::close));
+        files = new CheckpointWriter(storage, uploadScope, writer, settings.maxStepBytes());
         pageUploader = createPageUploader();
     }
 
@@ -105,6 +121,15 @@ public final class CheckpointStore {
                 && checkpoint.isAbove(queryStates.element().position())) {
             queryStates.remove().contents().release();
         }
+    }
+
+    /** Continues as the active copy, whose predecessor has completed {@code last}. */
+    public void takeOver(Checkpoint last) {
+        discardQueryStates(last.position());
+        if (!CheckpointStorage.retainsStart(task.getCheckpoint(), last)) {
+            startFiles.forEach(PageFile::retire);
+        }
+        startFiles.clear();
     }
 
     /** Stores this task's state after {@code step}, and returns the files from which that state can be restored. */
@@ -175,22 +200,21 @@ public final class CheckpointStore {
                                 return loader.loadPages();
                             }
                             loader.getPageFiles().forEach(pageUploader::addStoredFile);
-                            if (storage.blobs() == null) {
+                            if (!task.getGeneration().active()) {
+                                startFiles.addAll(loader.getPageFiles().keySet());
                                 return loader.loadPages();
                             }
-                            loader.loadPagesOnDemand(storage.blobs());
+                            loader.loadPagesOnDemand(fetchExecutor);
                             return CompletableFuture.allOf();
                         },
                         scope)
                 .thenApply(_ -> loader.getContents());
     }
 
-    /** Only the last checkpoint keeps its files for as long as this task may name them, and a standby's start does not stay the last. */
+    /** The files of another owner are deleted with it, and other shards would share the pages of one with more keys. */
     private CompletableFuture<Boolean> canKeepFiles(
             int ownerId, Checkpoint checkpoint, Collection<Checkpoint.StateFile> pageFiles) {
-        boolean continued = ownerId == task.id().dataflowId()
-                && task.getGeneration().active()
-                && checkpoint.countTasks() == task.getShardCount();
+        boolean continued = ownerId == task.id().dataflowId() && checkpoint.countTasks() == task.getShardCount();
         return continued && !pageFiles.isEmpty()
                 ? files.isAtTarget(pageFiles.iterator().next(), createPageTarget(ownerId, ""))
                 : CompletableFuture.completedFuture(false);
@@ -244,7 +268,7 @@ public final class CheckpointStore {
     private PageUploader createPageUploader() {
         int stateWriterCount = Math.ceilDiv(task.getShardCount() - PAGE_PARTITION_COUNT, PARTITION_COUNT);
         return new PageUploader(
-                scope, files, Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
+                uploadScope, files, Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
     }
 
     private Target createTarget(int ownerId, String suffix) {

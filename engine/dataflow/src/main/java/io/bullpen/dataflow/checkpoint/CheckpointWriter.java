@@ -12,11 +12,10 @@ import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the files of one task. Its thread only takes the bytes; checksums, compression and transfers run on other threads. */
+/** Writes the files of one shard, one transaction at a time. Any thread may call it, and the work runs in its scope. */
 final class CheckpointWriter {
     /** The most that a task passes to the log in one piece. */
     static final int CHUNK_BYTES = 1 << 20;
@@ -29,7 +28,6 @@ final class CheckpointWriter {
     private final CheckpointStorage storage;
     private final Scope scope;
     private final LogWriter writer;
-    private final Executor uploadThread;
     private final long maxBufferBytes;
     private @Nullable CompletableFuture<String> clusterPrefix;
 
@@ -41,12 +39,10 @@ final class CheckpointWriter {
     }
 
     /** {@code maxBufferBytes} bounds the bytes in flight. */
-    CheckpointWriter(
-            CheckpointStorage storage, Scope scope, LogWriter writer, Executor uploadThread, long maxBufferBytes) {
+    CheckpointWriter(CheckpointStorage storage, Scope scope, LogWriter writer, long maxBufferBytes) {
         this.storage = storage;
         this.scope = scope;
         this.writer = writer;
-        this.uploadThread = uploadThread;
         this.maxBufferBytes = maxBufferBytes;
     }
 
@@ -84,7 +80,7 @@ final class CheckpointWriter {
         return tail.thenApply(file -> head == null ? file : head.appendFile(file));
     }
 
-    private CompletableFuture<String> findOwnerPrefix(Target target) {
+    private synchronized CompletableFuture<String> findOwnerPrefix(Target target) {
         if (clusterPrefix == null) {
             clusterPrefix = storage.findClusterPrefix();
         }
@@ -118,7 +114,7 @@ final class CheckpointWriter {
                         _ -> writer.commit(chunks.stream()
                                 .map(chunk -> StoredFormat.CHECKPOINT.encodeRecords(partition, name, chunk))
                                 .toList()),
-                        uploadThread)
+                        scope)
                 .thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
     }
 

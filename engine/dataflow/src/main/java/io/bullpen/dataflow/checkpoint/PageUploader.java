@@ -46,7 +46,7 @@ final class PageUploader {
 
     /** Lets the next manifest name a restored file. */
     void addStoredFile(PageFile file, StateFile stored) {
-        storedFiles.put(file, stored);
+        scope.execute(() -> storedFiles.put(file, stored));
     }
 
     /** Writes those of {@code files} that are frozen, and then a manifest of all. Their names extend that of {@code target}. */
@@ -57,14 +57,17 @@ final class PageUploader {
                         frozen,
                         writer.countConcurrentWrites(),
                         file -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeBytes()))
-                .thenCompose(written -> {
-                    for (int index = 0; index < frozen.size(); index++) {
-                        storedFiles.put(frozen.get(index), written.get(index));
-                    }
-                    long uploadedBytes =
-                            written.stream().mapToLong(StateFile::byteCount).sum();
-                    return writeManifest(target, files, uploadedBytes);
-                });
+                .thenComposeAsync(
+                        written -> {
+                            for (int index = 0; index < frozen.size(); index++) {
+                                storedFiles.put(frozen.get(index), written.get(index));
+                            }
+                            long uploadedBytes = written.stream()
+                                    .mapToLong(StateFile::byteCount)
+                                    .sum();
+                            return writeManifest(target, files, uploadedBytes);
+                        },
+                        scope);
     }
 
     private CompletableFuture<Upload> writeManifest(

@@ -6,7 +6,6 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.state.PageFile;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Loads what one task wrote for a checkpoint: first its state files, and then the pages of its logs. */
 final class StateLoader {
@@ -67,9 +67,9 @@ final class StateLoader {
                 _ -> {});
     }
 
-    /** Loads the pages while they are used. They must be in {@code blobs}. */
-    void loadPagesOnDemand(BlobStore blobs) {
-        new PageFetcher(scope, reader, blobs.getExecutor(), pageFiles).start();
+    /** Loads the pages while they are used. The reads of the background block threads of {@code executor}. */
+    void loadPagesOnDemand(Executor executor) {
+        new PageFetcher(scope, reader, executor, pageFiles).start();
     }
 
     private CompletableFuture<Void> readChain(List<StateFile> files) {

@@ -8,6 +8,7 @@ import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.BlobStore;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
@@ -26,7 +27,10 @@ public interface TaskHost {
     BlobStore getBlobStore();
 
     /** Returns the thread that compresses the checkpoint files of {@code shard} for the log. */
-    Executor getUploadThread(int shard);
+    Scheduler getUploadThread(int shard);
+
+    /** Returns the threads on which reads and writes of pages may block. */
+    Executor getTransferExecutor();
 
     TaskSettings getSettings();
 

@@ -139,7 +139,7 @@ final class Shard {
 
     /** Continues as the active copy. The task's sink must have taken over. */
     void takeOver(Generation.Recovery recovery) {
-        discardQueryStates(recovery.checkpoint().position());
+        store.takeOver(recovery.checkpoint());
         readers.inheritPositions(recovery);
         sink.flush();
         standby = false;

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.checkpoint.PageFetchException;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
@@ -36,7 +37,8 @@ final class ShardActor {
         this.assignment = assignment;
         Scheduler items = new SerialScheduler(timer, host.getWorkQueue(assignment.id()));
         scope = new Scope(items, failure -> {
-            Throwable attributed = attributeExhaustion(failure);
+            Throwable attributed =
+                    attributeExhaustion(failure instanceof PageFetchException fetch ? fetch.getFailure() : failure);
             taskScope.execute(() -> taskScope.fail(attributed));
         });
         pages = host.openPageStore();

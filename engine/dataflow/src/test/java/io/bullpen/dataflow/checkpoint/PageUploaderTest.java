@@ -76,8 +76,7 @@ class PageUploaderTest {
         LogService client = log.connect(process);
         var storage = new CheckpointStorage(
                 client, Namespace.DEFAULT, usesBlobs ? new SimulatedBlobStore(simulator).connect(process) : null);
-        var writer =
-                new CheckpointWriter(storage, scope, simulator.awaitResult(client.openWriter("test")), scope, 32 << 20);
+        var writer = new CheckpointWriter(storage, scope, simulator.awaitResult(client.openWriter("test")), 32 << 20);
         PageUploader uploader = new PageUploader(scope, writer, 1);
         List<StateFile> allFiles = new ArrayList<>();
         for (int number = 0; number < CHECKPOINT_COUNT; number++) {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files of running dataflows that no checkpoint in use references. Those are the last one, and the start of each
- * standby that is still reading it.
+ * standby that is still reading it or {@linkplain CheckpointStorage#retainsStart may continue it}.
  *
  * <p>An unreferenced file may belong to a checkpoint that is not complete yet. So a <em>survey</em> lists the stored files and
  * then reads the last checkpoint. Only the next one can have been open during the listing, and once a later checkpoint than the
@@ -163,13 +163,22 @@ public final class CheckpointSweeper {
 
         private CompletableFuture<?> sweepFiles(Catalog catalog, Checkpoint last) {
             DataflowEntry dataflow = catalog.dataflows().get(id);
-            if (dataflow == null) {
+            // The first checkpoint after a takeover may name the files of the standby's start, which the catalog no
+            // longer has.
+            if (dataflow == null
+                    || !last.position()
+                            .isAbove(dataflow.proposeGeneration()
+                                    .recovery()
+                                    .checkpoint()
+                                    .position())) {
                 return CompletableFuture.allOf();
             }
             Stream<Checkpoint> standbyStarts = dataflow.listCopies().stream()
                     .filter(copy -> !copy.active()
-                            && status.get().listTasks(dataflow, copy).size()
-                                    < copy.tasks().size())
+                            && (status.get().listTasks(dataflow, copy).size()
+                                            < copy.tasks().size()
+                                    || CheckpointStorage.retainsStart(
+                                            copy.recovery().checkpoint(), last)))
                     .map(standby -> standby.recovery().checkpoint());
             reader = storage.log().openReader();
             CheckpointReader files = new CheckpointReader(storage, term, reader, id, FETCH_BYTES);

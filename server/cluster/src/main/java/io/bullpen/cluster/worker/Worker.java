@@ -418,16 +418,27 @@ public final class Worker implements AutoCloseable {
     private final class Host implements TaskHost {
         private static final int THREADS_PER_UPLOAD_THREAD = 4;
 
+        /** A disk or a broker needs several reads in flight, during which these threads use no core. */
+        private static final int TRANSFER_THREADS_PER_THREAD = 2;
+
         private final List<Scheduler> uploadThreads;
         private final TaskSettings settings;
         private final PlanCache planCache = new PlanCache(catalogLog::getCatalog);
 
+        private final Executor transferExecutor;
         private final DiskAccount disk;
 
         Host(TaskSettings settings, Function<String, Scheduler> threadFactory) {
             this.settings = settings;
 
-            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), threadFactory.apply("disk"));
+            List<Scheduler> transferThreads = IntStream.range(0, TRANSFER_THREADS_PER_THREAD * identity.threadCount())
+                    .mapToObj(index -> threadFactory.apply("transfer-" + index))
+                    .toList();
+            AtomicInteger transferCount = new AtomicInteger();
+            transferExecutor = transfer -> transferThreads
+                    .get(Math.floorMod(transferCount.getAndIncrement(), transferThreads.size()))
+                    .execute(transfer);
+            disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), transferExecutor);
             uploadThreads = IntStream.range(0, Math.ceilDiv(identity.threadCount(), THREADS_PER_UPLOAD_THREAD))
                     .mapToObj(index -> threadFactory.apply("upload-" + index))
                     .toList();
@@ -454,7 +465,12 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public Executor getUploadThread(int shard) {
+        public Executor getTransferExecutor() {
+            return transferExecutor;
+        }
+
+        @Override
+        public Scheduler getUploadThread(int shard) {
             return uploadThreads.get(shard % uploadThreads.size());
         }
 

@@ -40,7 +40,7 @@ class CheckpointStorageTest extends ClusterFixture {
         int standbyNumber = getGeneration().number() + 1;
         int pinnedFileCount = countFiles();
 
-        runFeed(10_000);
+        runFeed(100_000);
         assertThat(getGeneration().standbys()).extracting(Generation::number).containsExactly(standbyNumber);
         assertThat(countFiles()).isLessThan(pinnedFileCount);
         cluster.getProcess("worker").kill();

@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.simulation.SimulatedBlobStore;
 import java.io.IOException;
@@ -47,6 +48,27 @@ class PagedFrameTest extends ClusterFixture {
         restartWorker(2);
         runTrades(8000);
         assertThat(listPageKeys()).containsAll(oldKeys).anyMatch(key -> key.contains("/2/2."));
+        assertOutputIsComplete();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsThePageFilesOfAStandbyThatTakesOverSoon(boolean soon) {
+        startFrames(true, 3600);
+        execute("ALTER TABLE events SET ('parallelism' = '2')");
+        List<String> oldKeys = storeOldPages();
+        cluster.startWorker("spare", 2);
+        runTrades(15_000);
+        runFeed(soon ? 0 : 100_000);
+        int standbyNumber = getGeneration().standbys().getFirst().number();
+        cluster.getProcess("worker").kill();
+        runTrades(20_000);
+        assertThat(getGeneration().number()).isEqualTo(standbyNumber);
+        assertThat(listPageKeys()).filteredOn(oldKeys::contains).hasSize(soon ? oldKeys.size() : 0);
+
+        cluster.getProcess("spare").kill();
+        cluster.startWorker("spare", 2);
+        runTrades(10_000);
         assertOutputIsComplete();
     }
 
@@ -181,6 +203,10 @@ class PagedFrameTest extends ClusterFixture {
                 .toList();
         assertThat(remaining).isNotEmpty();
         return remaining;
+    }
+
+    private Generation getGeneration() {
+        return getProgress("sums").progress().dataflow().generation();
     }
 
     private List<String> listPageKeys() {
