@@ -169,6 +169,14 @@ public final class ByteWriter {
         writeSlice(ByteSlice.ofUtf8(text));
     }
 
+    /** Returns a writer that shares the bytes written so far, and must not be written to. */
+    ByteWriter createSnapshot() {
+        ByteWriter snapshot = new ByteWriter(0, 0);
+        snapshot.array = array;
+        snapshot.length = length;
+        return snapshot;
+    }
+
     /** Returns a view of the bytes written so far. */
     public ByteSlice toSlice() {
         return new ByteSlice(array, 0, length);

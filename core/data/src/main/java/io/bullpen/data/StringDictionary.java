@@ -19,14 +19,15 @@ public final class StringDictionary {
     /** A few frequent strings must not collide, because each collision is a mispredicted branch for many rows. */
     private static final int MIN_SLOT_COUNT = 512;
 
-    private ByteWriter bytes = new ByteWriter();
-    private int[] offsets = new int[9];
-    private long[] hashes = new long[8];
+    private final boolean readOnly;
+    private ByteWriter bytes;
+    private int[] offsets;
+    private long[] hashes;
     /**
      * Open-addressed table in which 0 is an empty slot. The bits that could index the table hold code + 1, and the others are
      * those of the entry's hash, so that a probe rarely reads another entry.
      */
-    private int[] slots = new int[MIN_SLOT_COUNT];
+    private int[] slots;
 
     private int size;
     private int maxLength;
@@ -35,6 +36,16 @@ public final class StringDictionary {
 
     /** Keeps the JIT compiler from removing the loads of {@link #prefetchEntries}. */
     long prefetchedBits;
+
+    public StringDictionary() {
+        readOnly = false;
+        discardEntries();
+    }
+
+    private StringDictionary(StringDictionary source) {
+        readOnly = true;
+        advanceSnapshot(source);
+    }
 
     /**
      * Returns an instance in which every {@code intern} adds an entry, without hashing. Equal strings then have different
@@ -45,6 +56,24 @@ public final class StringDictionary {
         strings.bytes = new ByteWriter(byteCapacity + Long.BYTES);
         strings.slots = new int[0];
         return strings;
+    }
+
+    /**
+     * Returns a read-only instance with the present entries, whose arrays it shares. Another thread may read it while this instance
+     * grows, because no entry ever changes.
+     */
+    public StringDictionary createSnapshot() {
+        return new StringDictionary(this);
+    }
+
+    /** Gives this snapshot the entries of {@code source}, which is a later state of the same dictionary. Its codes stay valid. */
+    public void advanceSnapshot(StringDictionary source) {
+        bytes = source.bytes.createSnapshot();
+        offsets = source.offsets;
+        hashes = source.hashes;
+        slots = source.slots;
+        size = source.size;
+        maxLength = source.maxLength;
     }
 
     public boolean isIndexed() {
@@ -104,11 +133,17 @@ public final class StringDictionary {
         return findCode(source, offset, length, Hashing.hashBytes(source, offset, length));
     }
 
+    /** Is {@link #findCode(byte[], int, int)} for the entry {@code code} of {@code source}. */
+    public int findCode(StringDictionary source, int code) {
+        return findCode(source.getBytes(), source.getOffset(code), source.getLength(code), source.getHash(code));
+    }
+
+    /** The slots of a snapshot also list later entries. */
     private int findCode(byte[] source, int offset, int length, long hash) {
         int mask = slots.length - 1;
         for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
             int code = findCandidate(slot, (int) hash);
-            if (code >= 0 && hashes[code] == hash && hasBytes(code, source, offset, length)) {
+            if (code >= 0 && code < size && hashes[code] == hash && hasBytes(code, source, offset, length)) {
                 return code;
             }
         }
@@ -129,6 +164,9 @@ public final class StringDictionary {
     }
 
     private int addEntry(byte[] source, int offset, int length, long hash) {
+        if (readOnly) {
+            throw new IllegalStateException("cannot add a string of %d bytes to a snapshot".formatted(length));
+        }
         if (size == hashes.length) {
             grow();
         }

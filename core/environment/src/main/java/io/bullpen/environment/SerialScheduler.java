@@ -3,7 +3,7 @@ package io.bullpen.environment;
 /** A logical thread whose actions are work items. They run in order and one at a time, but not always on the same thread. */
 public final class SerialScheduler extends DelegatingScheduler {
     /** Precedes the items that are ranked by their step. */
-    private static final long RANK = 0;
+    private static final long RANK = Long.MIN_VALUE;
 
     private final SerialQueue actions;
 

@@ -1,6 +1,7 @@
 package io.bullpen.environment;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -8,6 +9,21 @@ import java.util.function.Supplier;
  * first, and equal ranks start in the order of submission. An item must never wait for another one.
  */
 public interface WorkQueue {
+    /** Returns a queue that passes each item to {@code executor} at once, whatever its rank. */
+    static WorkQueue ofExecutor(Executor executor) {
+        return new WorkQueue() {
+            @Override
+            public int getParallelism() {
+                return 1;
+            }
+
+            @Override
+            public void executeItem(long rank, Runnable item) {
+                executor.execute(item);
+            }
+        };
+    }
+
     /** Returns the number of items that can run at the same time. */
     int getParallelism();
 

@@ -3,11 +3,13 @@ package io.bullpen.exchange;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** The columns of an {@link ExchangeInput} that one channel carries, by their indexes in that input. */
+/** The columns of an {@link ExchangeSender} that one channel carries, by their indexes there. */
 final class ChannelColumns {
     private int[] indexes = {};
     private int[] stringIndexes = {};
+    private final BitSet stringColumns = new BitSet();
     private int indexLimit;
 
     /** Adds a column, unless the channel already has it. */
@@ -17,6 +19,7 @@ final class ChannelColumns {
         }
         indexes = appendIndex(indexes, index);
         stringIndexes = type.kind() == TypeKind.VARCHAR ? appendIndex(stringIndexes, index) : stringIndexes;
+        stringColumns.set(index, type.kind() == TypeKind.VARCHAR);
         indexLimit = Math.max(indexLimit, index + 1);
     }
 
@@ -26,6 +29,10 @@ final class ChannelColumns {
 
     int[] getStringIndexes() {
         return stringIndexes;
+    }
+
+    boolean hasStrings(int index) {
+        return stringColumns.get(index);
     }
 
     /** Returns a number above all indexes. */

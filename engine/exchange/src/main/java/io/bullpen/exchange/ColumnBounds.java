@@ -2,57 +2,66 @@ package io.bullpen.exchange;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.Vector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
-/** The ranges of the words, the high words and the marks of some rows of a column. */
+/** The ranges of the values, the high bits and the marks of some rows of a column. */
 final class ColumnBounds {
-    long minWord = Long.MAX_VALUE;
-    long maxWord = Long.MIN_VALUE;
-    boolean wide;
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
-    /** Both start with the high words of the values that are not wide. */
-    long minHighWord = -1;
-
-    long maxHighWord;
+    final Range values = new Range();
+    final Range highBits = new Range();
 
     /** Is at least the largest mark. */
     long markBits;
 
+    /** An interval of signed words, which is empty at first. */
+    static final class Range {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+
+        void includeField(BitField field) {
+            min = Math.min(min, field.base());
+            max = Math.max(max, field.getMaxValue());
+        }
+
+        void includeWords(long[] words, int start, int end) {
+            LongVector minima = LongVector.broadcast(SPECIES, min);
+            LongVector maxima = LongVector.broadcast(SPECIES, max);
+            int row = start;
+            for (; row <= end - SPECIES.length(); row += SPECIES.length()) {
+                LongVector next = LongVector.fromArray(SPECIES, words, row);
+                minima = minima.min(next);
+                maxima = maxima.max(next);
+            }
+            min = minima.reduceLanes(VectorOperators.MIN);
+            max = maxima.reduceLanes(VectorOperators.MAX);
+            for (; row < end; row++) {
+                min = Math.min(min, words[row]);
+                max = Math.max(max, words[row]);
+            }
+        }
+    }
+
     /** Returns the bounds of the first {@code rowCount} rows of {@code column}, which include the words of marked rows. */
     static ColumnBounds measureRows(Vector column, int rowCount) {
         ColumnBounds bounds = new ColumnBounds();
-        bounds.includeWords(column.getWords(), rowCount);
-        bounds.wide = column.isWide();
-        for (int row = 0; bounds.wide && row < rowCount; row++) {
-            bounds.minHighWord = Math.min(bounds.minHighWord, column.getHighWord(row));
-            bounds.maxHighWord = Math.max(bounds.maxHighWord, column.getHighWord(row));
+        bounds.values.includeWords(column.getWords(), 0, rowCount);
+        if (column.isWide()) {
+            bounds.highBits.includeWords(column.getHighBits(), 0, rowCount);
+        } else {
+            bounds.highBits.includeField(BitField.ZERO);
         }
         bounds.markBits = column.hasMarks() ? uniteMarks(column.useMarks(), rowCount) : Vector.PRESENT;
         return bounds;
     }
 
     /** Extends the bounds to all values that {@code column} can hold. */
-    void includeColumn(RowLayout.Column column) {
-        minWord = Math.min(minWord, column.words().base());
-        maxWord = Math.max(maxWord, column.words().getMaxValue());
-        if (column.highWords() != null) {
-            wide = true;
-            minHighWord = Math.min(minHighWord, column.highWords().base());
-            maxHighWord = Math.max(maxHighWord, column.highWords().getMaxValue());
-        }
-        if (column.marks() != null) {
-            markBits |= column.marks().getMaxValue();
-        }
-    }
-
-    private void includeWords(long[] words, int rowCount) {
-        long min = minWord;
-        long max = maxWord;
-        for (int row = 0; row < rowCount; row++) {
-            min = Math.min(min, words[row]);
-            max = Math.max(max, words[row]);
-        }
-        minWord = min;
-        maxWord = max;
+    void includeColumn(PackedColumn column) {
+        values.includeField(column.values());
+        highBits.includeField(column.highBits());
+        markBits |= column.marks().getMaxValue();
     }
 
     private static long uniteMarks(byte[] marks, int rowCount) {

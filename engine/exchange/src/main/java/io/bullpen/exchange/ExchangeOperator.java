@@ -9,95 +9,99 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both halves of an exchange in one task. The sending half may be several steps ahead of the receiving half. Every task
- * must bind the same columns in the same order, before the first batch.
+ * Both halves of an exchange in one shard. Its batches and steps are those of the sending half, which may be several steps ahead of
+ * the receiving half, and on another thread. Every shard must bind the same columns in the same order, before the first batch.
  */
 public final class ExchangeOperator implements Operator {
+    private final PhysicalOperator.Exchange plan;
     private final RowChannel channel;
-    /** True for the first exchange of a channel, which sends the rows of all. */
+    private final ChannelReader reader;
+
+    /** True for the first exchange of an input, which sends the rows of all. */
     private final boolean sendsRows;
 
-    private final boolean sliced;
-    private final boolean splitsJoin;
-    private final boolean assignsSequences;
     private final ExchangeReceiver receiver;
 
-    /** Adds an exchange to {@code channel}, which has its input and its routing. {@code clusters} are those of its order. */
+    /**
+     * Adds an exchange to {@code channel}, which has its input and its routing.
+     *
+     * @param reader one of those of {@code channel}
+     * @param clusters supplies those of the plan's order
+     */
     public ExchangeOperator(
             PhysicalOperator.Exchange plan,
             RowChannel channel,
-            @Nullable KeyClusters clusters,
+            ChannelReader reader,
+            Supplier<@Nullable KeyClusters> clusters,
             BatchConsumer downstream) {
+        this.plan = plan;
         this.channel = channel;
-        sendsRows = !channel.hasExchanges();
-        sliced = plan.slicing() != null;
-        splitsJoin = plan.splitsJoin();
-        assignsSequences = plan.order() != null && !plan.order().tieBreakers().isEmpty();
-        receiver = channel.addExchange(plan, clusters, downstream);
+        this.reader = reader;
+        sendsRows = channel.getSender().registerExchange();
+        channel.getRouter().addSlicing(plan.slicing());
+        receiver = new ExchangeReceiver(reader, channel.getSorter().addOrder(plan, clusters), downstream);
+        reader.addReceiver(receiver);
     }
 
     public boolean hasSlices() {
-        return sliced;
+        return plan.slicing() != null;
     }
 
     public boolean splitsJoin() {
-        return splitsJoin;
+        return plan.splitsJoin();
     }
 
     /** Returns true if the current output batch consists of sliced rows. Otherwise it has none. */
     public boolean isBatchSliced() {
-        return sliced && receiver.hasBatchSplitKeys();
+        return hasSlices() && receiver.hasBatchSplitKeys();
     }
 
     /** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
     public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
-        return channel.getSliceRouter().createKeyFilter(operatorKeys);
+        return new SlicedKeys(Objects.requireNonNull(plan.slicing())).createKeyFilter(operatorKeys);
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
+        boolean assignsSequences =
+                plan.order() != null && !plan.order().tieBreakers().isEmpty();
         return assignsSequences && column.equals(PhysicalOperator.SEQUENCE)
                 ? receiver.createSequenceReader()
-                : channel.bindColumn(column);
+                : reader.bindColumn(channel.getSorter().addTileColumn(column), column.type());
     }
 
     @Override
     public long getIdleEndNanos() {
-        return sliced ? Long.MIN_VALUE : Long.MAX_VALUE;
+        return hasSlices() ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
     @Override
     public void beginStep(Step step) {
-        if (sliced) {
-            channel.getSliceRouter().beginStep(step);
+        if (hasSlices()) {
+            channel.getRouter().getSliceRouter().beginStep(step);
         }
     }
 
     @Override
     public void acceptBatch(int rowCount) {
         if (sendsRows) {
-            channel.sendBatch(rowCount);
+            channel.getSender().addBatch(rowCount);
         }
     }
 
-    /** Returns the size of the channel's buffers, which grow to hold the largest step, and of its caches. Only one exchange reports them. */
+    /** Returns the size of the buffers of the channel's sorter. It belongs to the receiving half. */
+    public long getReceiverBytes() {
+        return channel.getRetainedBytes();
+    }
+
+    /** Returns the size of the sender's buffers, which only one exchange reports. */
     @Override
     public long getRetainedBytes() {
-        return sendsRows ? channel.getRetainedBytes() : 0;
-    }
-
-    @Override
-    public long getCacheBytes() {
-        return sendsRows ? channel.getCacheBytes() : 0;
-    }
-
-    @Override
-    public void clearCaches() {
-        if (sendsRows) {
-            channel.clearCaches();
-        }
+        return sendsRows ? channel.getSender().getRetainedBytes() : 0;
     }
 }

@@ -14,27 +14,24 @@ final class ExchangeReceiver {
     /** An operator passes over the state of a tile's keys many times, so that state should fit the L2 cache and the TLB. */
     private static final int MAX_MEAN_TILE_KEYS = 2048;
 
-    private final ReceivedRows received;
-    private final RowOrder order;
-    private final Lane splitLane;
+    private final ChannelReader reader;
+    private final int orderIndex;
     private final BatchConsumer downstream;
-    private Lane currentLane = Lane.UNSPLIT;
+    private boolean emitsSplitKeys;
 
     /** The number of rows from the start of the current tile to the end of the step. */
     private int remainingRowCount;
 
     private int tileRowCount;
 
-    /** Creates a receiver that takes the rows of split keys from {@code splitLane}. */
-    ExchangeReceiver(ReceivedRows received, RowOrder order, Lane splitLane, BatchConsumer downstream) {
-        this.received = received;
-        this.order = order;
-        this.splitLane = splitLane;
+    ExchangeReceiver(ChannelReader reader, int orderIndex, BatchConsumer downstream) {
+        this.reader = reader;
+        this.orderIndex = orderIndex;
         this.downstream = downstream;
     }
 
     boolean hasBatchSplitKeys() {
-        return currentLane != Lane.UNSPLIT;
+        return emitsSplitKeys;
     }
 
     /** Returns a reader of negative numbers that increase in the order in which the rows of a step are emitted. */
@@ -49,31 +46,25 @@ final class ExchangeReceiver {
         };
     }
 
-    void emitTiles() {
-        order.beginStep();
-        List<Lane> lanes = List.of(splitLane, Lane.UNSPLIT);
-        remainingRowCount = lanes.stream().mapToInt(this::countRows).sum();
-        for (Lane lane : lanes) {
-            if (countRows(lane) > 0) {
-                currentLane = lane;
-                RowOrder.OrderedRows ordered = order.orderRows(lane);
-                ordered.sections().forEach(section -> emitSection(ordered.rows(), section));
-            }
+    void emitTiles(List<SortedRows> rowsByOrder) {
+        SortedRows rows = rowsByOrder.get(orderIndex);
+        remainingRowCount = rows.sections().stream()
+                .mapToInt(section -> section.end() - section.start())
+                .sum();
+        for (int index = 0; index < rows.sections().size(); index++) {
+            emitsSplitKeys = index < rows.splitSectionCount();
+            emitSection(rows, rows.sections().get(index));
         }
     }
 
-    private int countRows(Lane lane) {
-        return received.getEnd(lane) - received.getStart(lane);
-    }
-
-    private void emitSection(WordSource rows, Section section) {
+    private void emitSection(SortedRows rows, Section section) {
         int rowCount = section.end() - section.start();
         int tileCount = Math.max(
                 Math.ceilDiv(section.keyCount(), MAX_MEAN_TILE_KEYS),
                 Math.ceilDiv(rowCount, Math.min(MAX_TILE_ROWS, downstream.getMaxRowCount())));
         for (int start = section.start(); start < section.end(); start += tileRowCount) {
             tileRowCount = Math.min(Math.ceilDiv(rowCount, tileCount), section.end() - start);
-            received.selectTile(rows, start, start + tileRowCount);
+            reader.selectTile(rows, start, tileRowCount);
             downstream.acceptBatch(tileRowCount);
             remainingRowCount -= tileRowCount;
         }

@@ -1,74 +1,118 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageLink;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs the rows of an {@link ExchangeInput}, and gives each task a {@link RowBlock} of them for each channel.
+ * The sending side of all {@link RowChannel}s with one input, whatever their routing. It packs each row once, and gives each shard
+ * a {@link RowBlock} of them for each channel.
  *
- * <p>With few tasks it packs each batch while that is in the cache. With many, it first collects enough rows to amortize a block
- * per task.
+ * <p>With few shards it packs each batch while that is in the cache. With many, it first collects enough rows to amortize a block
+ * per shard.
  */
-final class ExchangeSender {
+public final class ExchangeSender {
     private static final int TARGET_BLOCK_ROWS = 256;
 
-    private final StageLink.Outbox stringOutbox;
-    private final int taskCount;
+    private final InputBinder input;
+    private final int shardCount;
+    private final Function<Expression, ColumnStrings> stringsByColumn;
+    private final Map<Expression, Integer> indexesByColumn = new HashMap<>();
     private final List<Column> columns = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
-    private final WordArrays wordArrays = new WordArrays();
-    private final RowPacker packer = new RowPacker(wordArrays);
-    private long[] scratch = {};
+    private long[][] packedWords = {};
     private int bufferedRowCount;
+    private boolean hasExchanges;
 
     private record Column(
-            ColumnReader reader, Vector buffer, @Nullable StringEncoder strings) {
+            ColumnReader reader, Vector buffer, @Nullable StringSender strings) {
         /** Returns false if the current batch has another dictionary than the buffered rows. */
         boolean canAppendBatch() {
             return strings == null || reader.read().getDictionary().equals(buffer.getDictionary());
         }
     }
 
-    private record Route(RowRouter router, ChannelColumns columns, StageLink.Outbox outbox) {}
+    private record Route(RowRouter router, ChannelColumns columns, BlockCodec codec, StageLink.Outbox outbox) {}
 
-    ExchangeSender(StageLink.Outbox stringOutbox, int taskCount) {
-        this.stringOutbox = stringOutbox;
-        this.taskCount = taskCount;
+    /** A batch in {@code packedWords}. The other components are indexed by column. */
+    private record PackedBatch(
+            RowLayout layout, int rowCount, @Nullable BlockStrings[] strings, long[] stringByteCounts) {}
+
+    /** {@code threadShareBytes} is a thread's share of the memory, which limits the dictionaries in {@code strings}. */
+    public ExchangeSender(InputBinder input, int shardCount, TaskStrings strings, long threadShareBytes) {
+        this.input = input;
+        this.shardCount = shardCount;
+        stringsByColumn = column -> strings.shareColumn(column, threadShareBytes);
     }
 
-    boolean hasChannels() {
-        return !routes.isEmpty();
+    /** Sends the rows that are still buffered. */
+    public void flushRows() {
+        if (bufferedRowCount > 0) {
+            int rowCount = bufferedRowCount;
+            bufferedRowCount = 0;
+            sendRows(columns.stream().map(Column::buffer).toArray(Vector[]::new), rowCount);
+        }
+    }
+
+    InputBinder getInput() {
+        return input;
+    }
+
+    int getShardCount() {
+        return shardCount;
+    }
+
+    ColumnStrings getStrings(Expression column) {
+        return stringsByColumn.apply(column);
+    }
+
+    /** Returns true for the first exchange, which passes the batches of all. */
+    boolean registerExchange() {
+        boolean first = !hasExchanges;
+        hasExchanges = true;
+        return first;
     }
 
     void addChannel(RowRouter router, ChannelColumns channelColumns, StageLink.Outbox outbox) {
-        routes.add(new Route(router, channelColumns, outbox));
+        routes.add(new Route(router, channelColumns, new BlockCodec(channelColumns), outbox));
     }
 
-    void addColumn(SqlType type, ColumnReader reader) {
-        StringEncoder strings = type.kind() == TypeKind.VARCHAR ? new StringEncoder(columns.size(), taskCount) : null;
-        columns.add(new Column(reader, new Vector(type), strings));
+    /** Returns the index of {@code column}, which is the same in every shard. */
+    int bindColumn(Expression column) {
+        return indexesByColumn.computeIfAbsent(column, _ -> {
+            boolean hasStrings = column.type().kind() == TypeKind.VARCHAR;
+            columns.add(new Column(
+                    input.bind(column),
+                    new Vector(column.type()),
+                    hasStrings ? new StringSender(getStrings(column)) : null));
+            return columns.size() - 1;
+        });
     }
 
     long getRetainedBytes() {
-        return wordArrays.getRetainedBytes() + (long) scratch.length * Long.BYTES;
+        long byteCount = WordArrays.countBytes(packedWords);
+        for (Column column : columns) {
+            byteCount += column.strings == null ? 0 : column.strings.getRetainedBytes();
+        }
+        return byteCount;
     }
 
     void addBatch(int rowCount) {
         if (bufferedRowCount > 0 && !columns.stream().allMatch(Column::canAppendBatch)) {
-            sendBufferedRows();
+            flushRows();
         }
         routes.forEach(route -> route.router.addBatch(bufferedRowCount, rowCount));
-        int targetRowCount = TARGET_BLOCK_ROWS * taskCount;
+        int targetRowCount = TARGET_BLOCK_ROWS * shardCount;
         if (bufferedRowCount == 0 && rowCount >= targetRowCount) {
             sendRows(columns.stream().map(column -> column.reader.read()).toArray(Vector[]::new), rowCount);
             return;
@@ -81,57 +125,53 @@ final class ExchangeSender {
         }
         bufferedRowCount += rowCount;
         if (bufferedRowCount >= targetRowCount) {
-            sendBufferedRows();
-        }
-    }
-
-    void sendBufferedRows() {
-        if (bufferedRowCount > 0) {
-            int rowCount = bufferedRowCount;
-            bufferedRowCount = 0;
-            sendRows(columns.stream().map(Column::buffer).toArray(Vector[]::new), rowCount);
+            flushRows();
         }
     }
 
     private void sendRows(Vector[] vectors, int rowCount) {
-        RowLayout layout = new RowLayout(vectors.length);
+        var batch = new PackedBatch(
+                new RowLayout(vectors.length), rowCount, new BlockStrings[vectors.length], new long[vectors.length]);
         for (int index = 0; index < vectors.length; index++) {
-            StringEncoder strings = columns.get(index).strings;
-            vectors[index] = strings == null ? vectors[index] : strings.prepareRows(vectors[index], rowCount);
-            layout.addColumn(index, ColumnBounds.measureRows(vectors[index], rowCount));
-        }
-        packer.packRows(vectors, IntStream.range(0, vectors.length).toArray(), rowCount, layout);
-        for (Route route : routes) {
-            sendBlocks(route, layout.selectColumns(route.columns.getIndexes()));
-        }
-        for (Column column : columns) {
-            if (column.strings != null) {
-                column.strings.sendNewStrings(stringOutbox);
+            Vector rows = vectors[index];
+            StringSender strings = columns.get(index).strings;
+            if (strings != null) {
+                StringSender.PreparedRows prepared = strings.prepareRows(rows, rowCount);
+                rows = prepared.codes();
+                batch.strings[index] = prepared.strings();
+                batch.stringByteCounts[index] = prepared.newByteCount();
             }
+            batch.layout.addColumn(index, ColumnBounds.measureRows(rows, rowCount));
+            packedWords = WordArrays.growArrays(packedWords, batch.layout.getWordCount(), rowCount);
+            batch.layout.getColumn(index).packRows(rows, rowCount, packedWords);
         }
+        routes.forEach(route -> sendBlocks(route, batch));
     }
 
-    private void sendBlocks(Route route, RowLayout layout) {
+    /** Each block gets a range of one copy. With indexes into the batch, each receiver would load all of its cache lines. */
+    private void sendBlocks(Route route, PackedBatch batch) {
+        RowLayout layout = batch.layout.selectColumns(route.columns.getIndexes());
         int[] sortedRows = route.router.takeSortedRows();
-        WordSource words = wordArrays.selectRows(sortedRows);
         int[] starts = route.router.getLaneStarts();
-        for (int task = 0; task < taskCount; task++) {
-            int start = starts[task * Lane.COUNT];
-            int end = starts[(task + 1) * Lane.COUNT];
-            if (start == end) {
-                continue;
-            }
-            long[] stringStates = new long[route.columns.getIndexLimit()];
-            for (int index : route.columns.getStringIndexes()) {
-                StringEncoder strings = Objects.requireNonNull(columns.get(index).strings);
-                strings.requireStrings(task, sortedRows, start, end);
-                stringStates[index] = strings.getState(task);
-            }
-            int[] laneStarts = Arrays.copyOfRange(starts, task * Lane.COUNT, (task + 1) * Lane.COUNT + 1);
-            RowBlock block = new RowBlock(layout, words, laneStarts, stringStates);
-            if (!route.outbox.tryShareRows(task, block::copyRows)) {
-                scratch = LongArrays.grow(scratch, end - start, 0);
-                route.outbox.sendFrame(task, frame -> block.writeFrame(frame, route.columns, scratch));
+        int entryCount = starts[shardCount * Lane.COUNT];
+        long[][] words = new long[layout.getWordCount()][];
+        for (int word = 0; word < words.length; word++) {
+            words[word] = new long[layout.getByteCount(word) == 0 ? 0 : entryCount];
+            WordArrays.gatherWords(packedWords[word], sortedRows, 0, words[word].length, words[word]);
+        }
+        long stringByteCount = 0;
+        for (int index : route.columns.getStringIndexes()) {
+            stringByteCount += batch.stringByteCounts[index];
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            int rowCount = starts[(shard + 1) * Lane.COUNT] - starts[shard * Lane.COUNT];
+            if (rowCount > 0) {
+                int[] laneStarts = Arrays.copyOfRange(starts, shard * Lane.COUNT, (shard + 1) * Lane.COUNT + 1);
+                var block = new RowBlock(
+                        layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount);
+                if (!route.outbox.tryShareRows(shard, block)) {
+                    route.outbox.sendFrame(shard, frame -> route.codec.writeFrame(block, frame));
+                }
             }
         }
     }

@@ -42,19 +42,21 @@ final class KeyGrouper {
         keyTable = new KeyTable(keyTypes);
     }
 
-    /** Takes the keys of the rows that the following calls of {@link #groupRows} list. */
-    void loadKeys(Vector[] keys, int rowCount) {
+    /** Prepares for the {@code rowCount} rows that the following calls of {@link #groupRows} list. */
+    void beginRows(int rowCount) {
         if (keyTable.size() > MAX_RETAINED_KEYS
                 || keyTable.getRetainedBytes() > MAX_RETAINED_KEY_BYTES
                 || keyTable.hasFullDictionary()) {
             clearCache();
         }
         keyIds = IntArrays.grow(keyIds, rowCount, 0);
-        keyTable.internKeys(keys, rowCount, keyIds);
         order = IntArrays.grow(order, rowCount, 0);
-        presentKeyIds = IntArrays.grow(presentKeyIds, Math.min(rowCount, keyTable.size()) + 1, 0);
-        offsets = IntArrays.grow(offsets, keyTable.size(), 0);
-        keyBits = LongArrays.grow(keyBits, Math.ceilDiv(keyTable.size(), Long.SIZE), 0);
+    }
+
+    /** Takes the keys of the rows from {@code firstRow} on, before any are grouped. */
+    void addKeys(Vector[] keys, int firstRow, int rowCount) {
+        keyTable.internKeys(keys, rowCount, order);
+        System.arraycopy(order, 0, keyIds, firstRow, rowCount);
     }
 
     int[] getOrder() {
@@ -67,6 +69,9 @@ final class KeyGrouper {
 
     /** Groups the rows {@code [start, end)}, which the same range of {@code inputOrder} lists. The sections refer to {@link #getOrder}. */
     List<Section> groupRows(int[] inputOrder, int start, int end) {
+        presentKeyIds = IntArrays.grow(presentKeyIds, Math.min(end - start, keyTable.size()) + 1, 0);
+        offsets = IntArrays.grow(offsets, keyTable.size(), 0);
+        keyBits = LongArrays.grow(keyBits, Math.ceilDiv(keyTable.size(), Long.SIZE), 0);
         countRows(start, end);
         sortPresentKeys();
         if (clusters != null) {

@@ -1,41 +1,28 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.Hashing;
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link Slicing}. Each split key maps the step's times linearly onto its {@link Slicing.Range}. */
 final class SliceRouter {
-    private static final int UNSPLIT = -1;
     private static final int POSITIONS_PER_TASK = 64;
 
-    private final @Nullable ColumnReference column;
+    private final SlicedKeys keys;
     private final @Nullable ColumnReader keyColumn;
     private final ColumnReader timeColumn;
-    /** Keys are matched by hash. A collision splits one more key, in every task alike. */
-    private final Long2IntOpenHashMap rangesByHash = new Long2IntOpenHashMap(16, 0.25f);
 
     private final double[] rangeStarts;
     private final double[] rangeWidths;
     /** The task at each of many evenly spaced positions. */
     private final int[] tasksByPosition;
 
-    private final HashMapper rangeMapper = new HashMapper(this::findRangesByHash);
     private int[] rangesByRow = {};
     private int[] selectedRows = {};
     private long startNanos;
@@ -47,27 +34,13 @@ final class SliceRouter {
     }
 
     SliceRouter(Slicing slicing, InputBinder input, int taskCount) {
-        column = slicing.column();
-        keyColumn = column == null ? null : input.bind(column);
+        keyColumn = slicing.column() == null ? null : input.bind(slicing.column());
         timeColumn = input.bind(PhysicalOperator.TIME);
         List<Slicing.Range> keyRanges = slicing.listKeyRanges(taskCount);
         rangeStarts = keyRanges.stream().mapToDouble(Slicing.Range::start).toArray();
         rangeWidths = keyRanges.stream().mapToDouble(Slicing.Range::getWidth).toArray();
         tasksByPosition = tabulateTasks(slicing.listTaskRanges(taskCount));
-        rangesByHash.defaultReturnValue(UNSPLIT);
-        if (column != null) {
-            SqlType type = column.type();
-            Vector values = Vector.of(
-                    type,
-                    slicing.keys().stream()
-                            .map(key -> new Literal(key.text(), type).toValue())
-                            .toList());
-            long[] hashes = new long[keyRanges.size()];
-            Hashing.hashRows(new Vector[] {values}, hashes.length, hashes);
-            for (int range = 0; range < hashes.length; range++) {
-                rangesByHash.put(hashes[range], range);
-            }
-        }
+        keys = new SlicedKeys(slicing);
     }
 
     private static int[] tabulateTasks(List<Slicing.Range> taskRanges) {
@@ -81,16 +54,6 @@ final class SliceRouter {
                     task);
         }
         return tasks;
-    }
-
-    /** Returns the filter that selects the sliced keys of an operator. */
-    StatefulOperator.KeyFilter createKeyFilter(List<Expression> operatorKeys) {
-        return (keys, keyCount) -> {
-            findRanges(column == null ? null : () -> keys[operatorKeys.indexOf(column)], keyCount);
-            return IntStream.range(0, keyCount)
-                    .filter(key -> rangesByRow[key] != UNSPLIT)
-                    .toArray();
-        };
     }
 
     void beginStep(Step step) {
@@ -125,7 +88,7 @@ final class SliceRouter {
     }
 
     private int selectSlicedRows(int rowCount) {
-        findRanges(keyColumn, rowCount);
+        rangesByRow = keys.findRanges(keyColumn, rowCount);
         selectedRows = IntArrays.grow(selectedRows, rowCount, 0);
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
@@ -133,17 +96,5 @@ final class SliceRouter {
             count += ~rangesByRow[row] >>> 31;
         }
         return count;
-    }
-
-    private void findRanges(@Nullable ColumnReader values, int rowCount) {
-        rangesByRow = values == null
-                ? IntArrays.grow(rangesByRow, rowCount, 0)
-                : rangeMapper.mapRows(new Vector[] {values.read()}, rowCount);
-    }
-
-    private void findRangesByHash(long[] hashes, int count, int[] ranges) {
-        for (int i = 0; i < count; i++) {
-            ranges[i] = rangesByHash.get(hashes[i]);
-        }
     }
 }

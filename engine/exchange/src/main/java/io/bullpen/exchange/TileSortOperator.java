@@ -66,7 +66,8 @@ public final class TileSortOperator implements Operator {
             downstream.acceptBatch(rowCount);
             return;
         }
-        grouper.loadKeys(keys, rowCount);
+        grouper.beginRows(rowCount);
+        grouper.addKeys(keys, 0, rowCount);
         for (Section section : grouper.groupRows(RowMask.listAllRows(), 0, rowCount)) {
             sortedRowCount = section.end() - section.start();
             System.arraycopy(grouper.getOrder(), section.start(), rowBuffer.get(), 0, sortedRowCount);

@@ -8,7 +8,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.EnumSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,62 +16,73 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the rows of a lane by time, once for all {@link KeySorter}s of a channel. Source rows with equal times are ordered by
+ * Orders the rows of each lane by time, once for all {@link RowOrder}s of a channel. Source rows with equal times are ordered by
  * sequence. Window results are ordered by their first tie breaker if that has words, and compared only if they also have one key.
  */
 final class TimeSorter {
-    private final ReceivedRows received;
-    private final WordSorter sorter;
-    private final Vector times;
+    private final WordSorter sorter = new WordSorter();
+    private final SortColumn times;
 
     /** Is null if there are tie breakers. */
-    private final @Nullable Vector sequences;
+    private final @Nullable SortColumn sequences;
 
-    private final List<TieBreaker> tieBreakers;
-    private final Set<Lane> sortedLanes = EnumSet.noneOf(Lane.class);
+    private final List<SortColumn> tieColumns;
+    private final List<TieBreaker> tieBreakers = new ArrayList<>();
     private int[] order = {};
 
     /** The {@link TieBreaker#computeOrderedWords} of the first tie breaker, if it has them in this step. */
     private long @Nullable [] tieWords;
 
-    TimeSorter(ReceivedRows received, WordSorter sorter, List<SortKey> sortKeys, Function<Expression, Vector> columns) {
-        this.received = received;
-        this.sorter = sorter;
+    TimeSorter(List<SortKey> sortKeys, Function<Expression, SortColumn> columns) {
         times = columns.apply(PhysicalOperator.TIME);
         sequences = sortKeys.isEmpty() ? columns.apply(PhysicalOperator.SEQUENCE) : null;
-        tieBreakers = sortKeys.stream()
-                .map(key -> new TieBreaker(key, columns.apply(key.expression())))
-                .toList();
+        tieColumns = sortKeys.stream().map(SortKey::expression).map(columns).toList();
+        for (int index = 0; index < sortKeys.size(); index++) {
+            tieBreakers.add(
+                    new TieBreaker(sortKeys.get(index), tieColumns.get(index).getRows()));
+        }
     }
 
     long getBufferBytes() {
-        return (long) order.length * Integer.BYTES;
+        return (long) order.length * Integer.BYTES
+                + sorter.getRetainedBytes()
+                + times.getRows().getArrayBytes()
+                + tieColumns.stream()
+                        .mapToLong(column -> column.getRows().getArrayBytes())
+                        .sum();
     }
 
-    /** Follows the loading of a step's rows. */
-    void beginStep() {
-        sortedLanes.clear();
-        order = IntArrays.grow(order, received.getRowCount(), 0);
-        tieWords = !tieBreakers.isEmpty() && tieBreakers.getFirst().hasOrderedWords()
-                ? tieBreakers.getFirst().computeOrderedWords(received.getRowCount())
-                : null;
+    /** Returns a read-only array that lists the sorted rows of each lane in that lane's range. */
+    int[] getOrder() {
+        return order;
     }
 
-    /** Returns a read-only array that lists the sorted rows of {@code lane} in that lane's range. */
-    int[] sortRows(Lane lane) {
-        if (sortedLanes.add(lane)) {
+    /** Sorts each of {@code lanes}, and may overwrite {@code scratch}. */
+    void sortRows(ReceivedRows received, Set<Lane> lanes, Vector scratch) {
+        int rowCount = received.getRowCount();
+        order = IntArrays.grow(order, rowCount, 0);
+        if (sequences == null) {
+            tieColumns.forEach(column -> column.readRows(received, 0, rowCount));
+            TieBreaker first = tieBreakers.getFirst();
+            tieWords = first.hasOrderedWords() ? first.computeOrderedWords(rowCount) : null;
+        } else {
+            received.readColumn(sequences.getIndex(), 0, rowCount, scratch);
+        }
+        long[] minorWords = sequences == null ? tieWords : scratch.getWords();
+        for (Lane lane : lanes) {
             int start = received.getStart(lane);
             int end = received.getEnd(lane);
-            long[] minorWords = sequences == null ? tieWords : sequences.getWords();
-            if (sequences == null || !tryConcatenateRuns(sequences.getWords(), start, end)) {
+            if (sequences == null || !tryConcatenateRuns(scratch.getWords(), start, end)) {
                 listRows(start, end, start);
                 if (minorWords != null) {
                     sorter.sortRows(minorWords, order, start, end);
                 }
             }
-            sorter.sortRows(times.getWords(), order, start, end);
         }
-        return order;
+        Vector timeRows = sequences == null ? times.getRows() : scratch;
+        received.readColumn(times.getIndex(), 0, rowCount, timeRows);
+        lanes.forEach(
+                lane -> sorter.sortRows(timeRows.getWords(), order, received.getStart(lane), received.getEnd(lane)));
     }
 
     /** Completes the order of {@code [start, end)} of {@code rows}, which have been grouped by {@code keyIds} after {@link #sortRows}. */
@@ -89,7 +100,7 @@ final class TimeSorter {
     }
 
     private boolean areTied(int left, int right) {
-        return times.getWords()[left] == times.getWords()[right]
+        return times.getRows().getWords()[left] == times.getRows().getWords()[right]
                 && (tieWords == null || tieWords[left] == tieWords[right]);
     }
 

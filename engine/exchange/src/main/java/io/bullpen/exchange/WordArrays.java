@@ -1,45 +1,29 @@
 package io.bullpen.exchange;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
-/**
- * Packed rows, with one array for each of their words. Reordering them takes a pass per word, during which that one array stays in the
- * L2 cache. Rows whose words are adjacent would need one pass, but a miss for every row.
- */
-final class WordArrays implements WordSource {
-    private final List<long[]> arrays = new ArrayList<>();
+/** Operations on packed rows, which have one array for each of their words. */
+final class WordArrays {
+    private WordArrays() {}
 
-    /** Returns the array of {@code wordIndex}. Its contents are lost if it has to grow to {@code rowCount} elements. */
-    long[] getArray(int wordIndex, int rowCount) {
-        while (arrays.size() <= wordIndex) {
-            arrays.add(LongArrays.EMPTY_ARRAY);
+    /** Returns {@code arrays}, or a longer copy, whose first {@code wordCount} arrays have room for {@code rowCount} rows. One that grows loses its contents. */
+    static long[][] growArrays(long[][] arrays, int wordCount, int rowCount) {
+        long[][] grown = arrays.length < wordCount ? Arrays.copyOf(arrays, wordCount) : arrays;
+        for (int word = 0; word < wordCount; word++) {
+            grown[word] = LongArrays.grow(word < arrays.length ? arrays[word] : LongArrays.EMPTY_ARRAY, rowCount, 0);
         }
-        if (arrays.get(wordIndex).length < rowCount) {
-            arrays.set(wordIndex, LongArrays.grow(arrays.get(wordIndex), rowCount, 0));
-        }
-        return arrays.get(wordIndex);
+        return grown;
     }
 
-    @Override
-    public void readWords(int wordIndex, int firstRow, long[] target, int start, int end) {
-        System.arraycopy(getArray(wordIndex, 0), firstRow, target, start, end - start);
-    }
-
-    /** Returns a view of the rows at the indexes {@code rows}. */
-    WordSource selectRows(int[] rows) {
-        return (wordIndex, firstRow, target, start, end) ->
-                gatherWords(getArray(wordIndex, 0), rows, firstRow - start, target, start, end);
-    }
-
-    long getRetainedBytes() {
-        return arrays.stream().mapToLong(array -> array.length).sum() * Long.BYTES;
-    }
-
-    private static void gatherWords(long[] words, int[] rows, int rowOffset, long[] target, int start, int end) {
+    /** Sets each element in {@code [start, end)} of {@code target} to the word that the same element of {@code rows} selects. */
+    static void gatherWords(long[] words, int[] rows, int start, int end, long[] target) {
         for (int i = start; i < end; i++) {
-            target[i] = words[rows[rowOffset + i]];
+            target[i] = words[rows[i]];
         }
+    }
+
+    static long countBytes(long[][] arrays) {
+        return Arrays.stream(arrays).mapToLong(array -> array.length).sum() * Long.BYTES;
     }
 }

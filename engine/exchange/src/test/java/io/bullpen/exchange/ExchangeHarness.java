@@ -14,16 +14,18 @@ import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Connects the operators of one exchange in several tasks. Rows are lists of boxed values. */
 final class ExchangeHarness {
     private final List<ColumnReference> columns;
+    private final Map<Integer, TaskStrings> stringsByPair = new HashMap<>();
     private final List<Task> tasks;
     private long sentBytes;
 
@@ -41,12 +43,16 @@ final class ExchangeHarness {
                 channels.add(channel);
                 return new TaskOutbox(index, channels.size() - 1);
             };
-            var shared = new ExchangeInput(column -> () -> input.get(columns.indexOf(column)), link, count);
-            RowChannel channel = new RowChannel(plan.routing(), shared, link, index);
+            var sender = new ExchangeSender(
+                    column -> () -> input.get(columns.indexOf(column)),
+                    count,
+                    stringsByPair.computeIfAbsent(index / 2, _ -> new TaskStrings()),
+                    /* threadShareBytes= */ 0);
+            RowChannel channel = new RowChannel(plan.routing(), sender, index, link::addChannel);
             KeyClusters clusters = plan.order() == null || plan.order().clusters() == null
                     ? null
                     : new KeyClusters(plan.order().keys(), plan.order().clusters(), (_, _) -> {});
-            operator = new ExchangeOperator(plan, channel, clusters, this::receiveBatch);
+            operator = new ExchangeOperator(plan, channel, channel.addReader(), () -> clusters, this::receiveBatch);
             columns.forEach(column -> output.add(operator.bindOutput(column)));
         }
 
@@ -135,11 +141,11 @@ final class ExchangeHarness {
         }
 
         @Override
-        public boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
+        public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
             if (receiver / 2 != sender / 2) {
                 return false;
             }
-            addFrame(receiver, new StageChannel.Frame(sender, ByteSlice.EMPTY, rows.get()));
+            addFrame(receiver, new StageChannel.Frame(sender, ByteSlice.EMPTY, rows));
             return true;
         }
 

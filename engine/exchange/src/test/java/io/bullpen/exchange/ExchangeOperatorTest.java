@@ -3,11 +3,11 @@ package io.bullpen.exchange;
 import static io.bullpen.plan.physical.PhysicalOperator.SEQUENCE;
 import static io.bullpen.plan.physical.PhysicalOperator.TIME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.SortKey;
@@ -177,18 +177,21 @@ class ExchangeOperatorTest {
     }
 
     @Test
-    void sendsStringOncePerChannel() {
-        var harness = new ExchangeHarness(new Exchange(BY_NAME, null), List.of(NAME, NOTE), 4);
+    void keepsOneDictionaryForTheShardsOfATask() {
+        var harness = new ExchangeHarness(new Exchange(BY_NAME, null), List.of(NAME, NOTE), 2);
         List<List<Object>> rows = IntStream.range(0, 100)
                 .mapToObj(i -> createRow("name" + i, "x".repeat(10_000)))
                 .toList();
         harness.sendBatch(0, rows);
         var firstStep = harness.finishStep();
-        assertThat(harness.getSentBytes()).isBetween(40_000L, 42_000L);
+        StringDictionary names = harness.getOutputDictionary(0, NAME);
+        assertThat(harness.getSentBytes()).isBetween(10_000L, 11_000L);
 
-        harness.sendBatch(0, rows);
+        harness.sendBatch(1, rows);
+
         assertThat(harness.finishStep()).isEqualTo(firstStep);
         assertThat(harness.getSentBytes()).isLessThan(400);
+        assertThat(harness.getOutputDictionary(0, NAME)).isSameAs(names);
     }
 
     @Test
@@ -204,14 +207,35 @@ class ExchangeOperatorTest {
         }
     }
 
-    @Test
-    void refusesChannelWithLostMessage() {
-        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 1);
-        harness.sendBatch(0, List.of(createRow("a")));
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void dependsOnNoEarlierMessage(int sender) {
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 3);
+        harness.sendBatch(sender, List.of(createRow("a"), createRow("b")));
         harness.discardFrames();
-        harness.sendBatch(0, List.of(createRow("a")));
+        harness.sendBatch(sender, List.of(createRow("b")));
 
-        assertThatThrownBy(harness::finishStep).hasMessage("task 0 has sent 1 strings, but 0 arrived");
+        assertThat(harness.finishStep().getFirst()).containsExactly(createRow("b"));
+    }
+
+    @Test
+    void keepsStringsWhileSharingStopsAndResumes() {
+        Random random = new Random(1);
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 3);
+        for (int step = 0; step < 60; step++) {
+            int valueCount = step < 5 ? Integer.MAX_VALUE : 100;
+            List<List<Object>> expected = new ArrayList<>();
+            for (int sender = 0; sender < 3; sender++) {
+                List<List<Object>> rows = Stream.generate(
+                                () -> createRow(random.nextInt(9) == 0 ? null : "n" + random.nextInt(valueCount)))
+                        .limit(3000)
+                        .toList();
+                harness.sendBatch(sender, rows);
+                expected.addAll(rows);
+            }
+
+            assertThat(harness.finishStep().getFirst()).isEqualTo(expected);
+        }
     }
 
     private static Map<Object, List<List<Object>>> groupByKey(Stream<List<Object>> rows) {

@@ -2,7 +2,6 @@ package io.bullpen.runtime;
 
 import io.bullpen.data.ByteWriter;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Carries frames from one stage to the next stage of any task. Its cost follows the frames, not the task count. */
 @FunctionalInterface
@@ -16,8 +15,8 @@ public interface StageLink {
         /** Adds what {@code contentWriter} appends during this call to the current step's message for {@code receiver}. */
         void sendFrame(int receiver, Consumer<ByteWriter> contentWriter);
 
-        /** Passes what {@code rows} supplies as a frame without encoding it, or returns false if {@code receiver} runs in another process. */
-        default boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
+        /** Passes {@code rows} as a frame without encoding them, or returns false if {@code receiver} runs in another process. */
+        default boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
             return false;
         }
     }

@@ -12,6 +12,8 @@ class GraphBenchCommandTest {
         String expected = runBenchmark(workload, "--tasks 1 --step-millis 100");
 
         assertThat(runBenchmark(workload, "--tasks 3 --step-millis 250")).isEqualTo(expected);
+        assertThat(runBenchmark(workload, "--tasks 5 --workers 2 --threads 3 --batch-steps 7"))
+                .isEqualTo(expected);
         assertThat(runBenchmark(workload, "--tasks 1 --seed 2")).isNotEqualTo(expected);
     }
 

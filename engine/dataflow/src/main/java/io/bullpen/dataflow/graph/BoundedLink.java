@@ -20,26 +20,24 @@ final class BoundedLink implements StageLink {
     /** Decoded and sorted, or in a buffer that doubles, rows take about this many times their bytes in a message. */
     private static final int EXPANSION = 5;
 
-    private final Stage sender;
+    private final StageLink link;
+    private final Supplier<Step> senderStep;
     private final OperatorGuard guard;
     private final long maxBytes;
     private @Nullable Step sentStep;
     private long sentBytes;
 
-    BoundedLink(Stage sender, OperatorGuard guard, long memoryBytes) {
-        this.sender = sender;
+    /** {@code senderStep} supplies the current step of the sending stage. */
+    BoundedLink(StageLink link, Supplier<Step> senderStep, OperatorGuard guard, long memoryBytes) {
+        this.link = link;
+        this.senderStep = senderStep;
         this.guard = guard;
         maxBytes = memoryBytes / EXPANSION;
     }
 
-    /** Makes the failures of this link stop {@code queryIds} too. */
-    void addQueries(List<Integer> queryIds) {
-        guard.queryIds().addAll(queryIds);
-    }
-
     @Override
     public Outbox addChannel(StageChannel channel) {
-        Outbox outbox = sender.getExchanges().addChannel(new StageChannel() {
+        Outbox outbox = link.addChannel(new StageChannel() {
             @Override
             public void flush() {
                 guard.runAction(channel::flush);
@@ -64,19 +62,17 @@ final class BoundedLink implements StageLink {
             }
 
             @Override
-            public boolean tryShareRows(int receiver, Supplier<StageChannel.SharedRows> rows) {
-                return outbox.tryShareRows(receiver, () -> {
-                    StageChannel.SharedRows shared = rows.get();
-                    addSentBytes(shared.getByteCount());
-                    return shared;
-                });
+            public boolean tryShareRows(int receiver, StageChannel.SharedRows rows) {
+                boolean shared = outbox.tryShareRows(receiver, rows);
+                addSentBytes(shared ? rows.getByteCount() : 0);
+                return shared;
             }
         };
     }
 
     private void addSentBytes(long byteCount) {
-        if (!sender.getStep().equals(sentStep)) {
-            sentStep = sender.getStep();
+        if (!senderStep.get().equals(sentStep)) {
+            sentStep = senderStep.get();
             sentBytes = 0;
         }
         sentBytes += byteCount;

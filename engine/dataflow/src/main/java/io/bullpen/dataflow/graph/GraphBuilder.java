@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputBuffers;
@@ -13,7 +12,6 @@ import io.bullpen.dataflow.graph.output.SharedPrefixes;
 import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.dataflow.graph.state.ManagedOperator;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -26,38 +24,38 @@ import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the operators of a plan, and assigns them to stages. All tasks bind columns in plan order, so they agree on every exchange. */
+/** Connects the operators of a plan, and assigns them to fragments and stages. All shards bind columns in plan order, so they agree on every exchange. */
 final class GraphBuilder {
     /** The buffers of one batch may take this fraction of a thread's share of the memory. */
     private static final int BATCH_DIVISOR = 4;
 
     private final PhysicalPlan plan;
+    private final GraphContext context;
     private final TaskLocation location;
+    private final FragmentPlan fragmentPlan;
+    private final SequencedMap<String, Fragment> fragmentsById = new LinkedHashMap<>();
     private final GraphMemory memory;
     private final OverInputs overInputs;
     private final DownstreamQueries queries;
     private final OperatorFactory operators;
-    private final List<Operator> unmanagedOperators = new ArrayList<>();
-    private final BufferPool pool;
     private final List<SourceScan> scans = new ArrayList<>();
-    private final StageList stages;
-    private final RowCounter computedRows = new RowCounter();
     private final GraphProfiler profiler = new GraphProfiler();
-    private final OperatorTimer timer = new OperatorTimer();
-    private final OutputCollector outputs;
-    private final OutputSharing outputSharing = new OutputSharing();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
+
+    private int channelCount;
 
     /** Is cleared after the build. The graph can refer to this builder, and would retain all of its predecessors. */
     private @Nullable GraphParts previous;
@@ -66,58 +64,65 @@ final class GraphBuilder {
     GraphBuilder(
             PhysicalPlan plan,
             Map<String, ReferenceRows> referenceRows,
-            TaskLocation location,
-            PageStore pages,
+            GraphContext context,
             @Nullable GraphParts previous) {
-
-        outputs = new OutputCollector(pages);
         this.plan = plan;
-        this.location = location;
+        this.context = context;
         this.previous = previous;
-        stages = new StageList(location);
-        memory = new GraphMemory(pages, stages::flushExchanges);
+        location = context.location();
+        fragmentPlan = new FragmentPlan(plan, location.taskCount());
+        memory = new GraphMemory(
+                context.pages(),
+                () -> fragmentsById
+                        .values()
+                        .forEach(fragment -> fragment.getStages().flushExchanges()));
         overInputs = new OverInputs(plan);
-        queries = new DownstreamQueries(plan, outputs);
+        queries = new DownstreamQueries(plan);
         operators = new OperatorFactory(
                 referenceRows,
-                location,
-                stages,
+                new ExchangeBuilder(context, memory.getWorkerLimitBytes()),
                 memory,
                 queries,
-                timer,
                 previous == null ? GraphState.createEmpty() : previous.state());
-        // A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves.
-        pool = previous == null ? new BufferPool() : previous.getPool();
-        pool.discardFreeBuffers();
-        pool.getStringResults().beginGraph(memory.getWorkingSetBytes());
-        pool.getStringResults().setHardLimit(memory.getPages().getReservation()::getMaxBytes);
     }
 
     GraphParts buildGraph() {
-        pool.getBatchLimit().beginGraph();
+        List<String> fragmentIds = fragmentPlan.listFragmentIds(plan);
+        fragmentIds.forEach(id -> addFragment(id, fragmentIds.size()));
         plan.nodes().forEach(this::addGuardedNode);
-        MemoryAccount.Reservation reservation = memory.getPages().getReservation();
-        pool.getBatchLimit()
-                .finishGraph(Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()) / BATCH_DIVISOR);
+        MemoryAccount.Reservation reservation = context.pages().getReservation();
+        long batchBytes = Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()) / BATCH_DIVISOR;
+        fragmentsById
+                .values()
+                .forEach(fragment -> fragment.getPool().getBatchLimit().finishGraph(batchBytes / fragmentIds.size()));
         if (previous != null) {
-            timer.inheritResult(previous.timer());
             previous.memory().releaseAll();
         }
         GraphState state = operators.migrateState();
         memory.finishMigration();
         previous = null;
-        return new GraphParts(
-                location,
-                scans,
-                stages.getStages(),
-                outputs,
-                computedRows,
-                profiler,
-                timer,
-                memory,
-                unmanagedOperators,
-                state,
-                pathsByQuery);
+        return new GraphParts(context, scans, fragmentsById, profiler, memory, state, pathsByQuery);
+    }
+
+    /** A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves. */
+    private void addFragment(String id, int fragmentCount) {
+        Fragment predecessor =
+                previous == null ? null : previous.fragmentsById().get(id);
+        BufferPool pool = predecessor == null ? new BufferPool() : predecessor.getPool();
+        pool.discardFreeBuffers();
+        pool.getBatchLimit().beginGraph();
+        pool.getStringResults().beginGraph(memory.getWorkingSetBytes() / fragmentCount);
+        pool.getStringResults().setHardLimit(context.pages().getReservation()::getMaxBytes);
+        Fragment fragment = new Fragment(id, pool, context, () -> channelCount++);
+        if (predecessor != null) {
+            fragment.getTimer().inheritResult(predecessor.getTimer());
+        }
+        fragmentsById.put(id, fragment);
+    }
+
+    /** Returns the fragment that consumes the output of a node. */
+    private Fragment getFragment(String nodeId) {
+        return Objects.requireNonNull(fragmentsById.get(fragmentPlan.getFragmentId(nodeId)));
     }
 
     private NodeOutput getInput(PhysicalNode node) {
@@ -147,28 +152,34 @@ final class GraphBuilder {
         }
         var exchange = new PhysicalOperator.Exchange(null, null);
         NodeOutput output = input.deriveOutput(exchange);
-        Operator operator = operators.createOperator(consumer.withOperator(exchange), input, output.getScope());
-        stages.addOperator(input, operator, output);
-        unmanagedOperators.add(operator);
+        Fragment fragment = getFragment(consumer.id());
+        Operator operator =
+                operators.createOperator(consumer.withOperator(exchange), fragment, input, output.getScope());
+        fragment.getStages().addOperator(input, operator, output);
+        fragment.addUnmanagedOperator(operator);
         return delayRows(consumer, output, stageIndex);
     }
 
     private void addGuardedNode(PhysicalNode node) {
-        OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), timer);
-        stages.setGuard(guard);
-        guard.runAction(() -> addNode(node, guard));
+        // An exchange takes its batches in the fragment of its input.
+        Fragment fragment = getFragment(
+                node.inputIds().isEmpty() ? node.id() : node.inputIds().getFirst());
+        OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), fragment.getTimer());
+        fragment.getStages().setGuard(guard);
+        guard.runAction(() -> addNode(node, fragment, guard));
     }
 
-    private void addNode(PhysicalNode node, OperatorGuard guard) {
+    private void addNode(PhysicalNode node, Fragment fragment, OperatorGuard guard) {
         if (node.operator() instanceof PhysicalOperator.Scan scan) {
-            scans.add(new SourceScan(scan.table(), pool));
+            scans.add(new SourceScan(scan.table(), fragment.getPool()));
+            fragment.getStages().getStage(0);
             addOutput(node, scans.getLast().getOutput(), () -> 0, QueryPath.EMPTY);
             return;
         }
         NodeOutput input = getInput(node);
         switch (node.operator()) {
             case PhysicalOperator.Stateful _, PhysicalOperator.PaneAggregate _, PhysicalOperator.Output _ ->
-                input.getScope().addConsumer(computedRows);
+                input.getScope().addConsumer(fragment.getComputedRows());
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
@@ -191,25 +202,38 @@ final class GraphBuilder {
             addSplitPane(node, pane, input, path);
             return;
         }
+        if (node.operator() instanceof PhysicalOperator.Exchange) {
+            addExchange(node, fragment, input, path);
+            return;
+        }
         NodeOutput output = input.deriveOutput(node.operator());
-        Operator operator = operators.createOperator(node, input, output.getScope());
-        stages.addOperator(input, operator, output);
+        Operator operator = operators.createOperator(node, fragment, input, output.getScope());
+        fragment.getStages().addOperator(input, operator, output);
         addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
         if (!(operator instanceof ManagedOperator)) {
-            unmanagedOperators.add(operator);
+            fragment.addUnmanagedOperator(operator);
         }
-        outputSharing.addOperator(node, input, operator, output);
-
-        if (operator instanceof ExchangeOperator exchange) {
-            if (exchange.hasSlices() && overInputs.isOverInput(node)) {
-                var boundaryStages = new BoundaryStages(node.id(), exchange, output, stages, location.taskCount());
-                boundaryStagesByNodeId.put(node.id(), boundaryStages);
-                outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
-            }
-        } else if (operator instanceof StatefulNode stateful && node.operator() instanceof PhysicalOperator.Join join) {
+        fragment.getOutputSharing().addOperator(node, input, operator, output);
+        if (operator instanceof StatefulNode stateful && node.operator() instanceof PhysicalOperator.Join join) {
             broadcastSplitKeys(node, join, stateful, input.getStageIndex());
         } else {
             extendBoundaryStages(node, operator);
+        }
+    }
+
+    private void addExchange(PhysicalNode node, Fragment sender, NodeOutput input, QueryPath path) {
+        Fragment receiver = getFragment(node.id());
+        NodeOutput output = input.deriveOutput(node.operator(), receiver.getPool());
+        ExchangeOperator exchange = operators.createExchange(node, input, sender, receiver, output.getScope());
+        sender.getStages().addOperator(input, exchange, output);
+        sender.addUnmanagedOperator(exchange);
+        addOutput(node, output, exchange::getReceiverBytes, path.appendOperator(exchange));
+        if (exchange.hasSlices() && overInputs.isOverInput(node)) {
+            receiver.getStages().setGuard(new OperatorGuard(queries.listQueryIds(node), receiver.getTimer()));
+            var boundaryStages =
+                    new BoundaryStages(node.id(), exchange, output, receiver.getStages(), location.taskCount());
+            boundaryStagesByNodeId.put(node.id(), boundaryStages);
+            outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
         }
     }
 
@@ -217,11 +241,13 @@ final class GraphBuilder {
             PhysicalNode node, PhysicalOperator.Output result, NodeOutput input, QueryPath path, OperatorGuard guard) {
         pathsByQuery.put(result.query().id(), path);
         profiler.addNode(node, input, () -> 0);
+        OutputCollector outputs = getFragment(node.id()).getOutputs();
+        OutputSharing outputSharing = getFragment(node.id()).getOutputSharing();
         OutputBuffers buffers =
                 new OutputBuffers(result.query().id(), 0, result.query().partitionCount(), outputs);
         boolean canFail = !ResultSizeLimit.listStrings(result).isEmpty()
                 || result.columns().stream().anyMatch(input.getLineage()::canFail);
-        RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail);
+        RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail, outputs);
         SharedPrefixes.View shared = outputSharing.findView(input, result);
         input.getScope()
                 .addConsumer(
@@ -234,6 +260,7 @@ final class GraphBuilder {
                         pathsByNodeId.get(node.inputIds().getLast()))
                 .lastExchange();
         if (exchange != null && exchange.splitsJoin()) {
+            StageList stages = getFragment(node.id()).getStages();
             var broadcast = new SplitKeyBroadcast(
                     operator,
                     exchange.createSlicedKeyFilter(join.listInputKeys(1)),
@@ -247,9 +274,11 @@ final class GraphBuilder {
 
     private void addSplitPane(
             PhysicalNode node, PhysicalOperator.PaneAggregate pane, NodeOutput input, QueryPath path) {
+        Fragment fragment = getFragment(node.id());
         var builder = new SplitPaneBuilder(
-                stages,
-                (part, rows, downstream) -> operators.createOperator(node.withOperator(part), rows, downstream));
+                fragment.getStages(),
+                (part, rows, downstream) ->
+                        operators.createOperator(node.withOperator(part), fragment, rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
         addOutput(node, output, builder::getRetainedBytes, path);
     }
@@ -265,15 +294,16 @@ final class GraphBuilder {
         if (boundaryStages == null) {
             return;
         }
+        Fragment fragment = getFragment(node.id());
         if (operator instanceof StatefulNode over && node.operator() instanceof PhysicalOperator.Over) {
-            boundaryStages.addBoundaries(node, over, computedRows);
+            boundaryStages.addBoundaries(node, over, fragment.getComputedRows());
         } else if (overInputs.isOverInput(node)) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputIds(), node.operator());
             boundaryStages.addStatelessCopy(
                     node,
                     overInputs.isOtherInput(node),
-                    (input, downstream) -> operators.createOperator(copy, input, downstream));
+                    (input, downstream) -> operators.createOperator(copy, fragment, input, downstream));
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
         }
     }

@@ -1,31 +1,25 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.edge.RowCounter;
-import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.runtime.BufferPool;
-import io.bullpen.runtime.Operator;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 
 /**
- * The wired operators of one task under one plan.
+ * The wired operators of one shard under one plan.
  *
- * @param unmanagedOperators those that cannot free their memory
+ * @param fragmentsById begins with the fragment of the scans
  */
 record GraphParts(
-        TaskLocation location,
+        GraphContext context,
         List<SourceScan> scans,
-        List<Stage> stages,
-        OutputCollector outputs,
-        RowCounter computedRows,
+        SequencedMap<String, Fragment> fragmentsById,
         GraphProfiler profiler,
-        OperatorTimer timer,
         GraphMemory memory,
-        List<Operator> unmanagedOperators,
         GraphState state,
         Map<Integer, QueryPath> pathsByQuery) {
-    BufferPool getPool() {
-        return scans.getFirst().getOutput().getScope().getPool();
+    SequencedCollection<Fragment> getFragments() {
+        return fragmentsById.sequencedValues();
     }
 }

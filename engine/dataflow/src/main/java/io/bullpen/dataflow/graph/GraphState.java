@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,8 +16,8 @@ import java.util.Map;
  * @param keyTables the key tables of window operators
  */
 record GraphState(Map<String, StatefulNode> statefulNodes, Map<StageKeys, SharedKeyTable> keyTables) {
-    /** Identifies a shared key table. Each stage has its own, because a task has other keys after an exchange. */
-    record StageKeys(int stageIndex, List<ColumnReference> columns) {}
+    /** Identifies a shared key table. Each stage of a fragment, for which {@code pool} stands, has its own. */
+    record StageKeys(BufferPool pool, int stageIndex, List<ColumnReference> columns) {}
 
     static GraphState createEmpty() {
         return new GraphState(new LinkedHashMap<>(), new HashMap<>());

@@ -2,49 +2,39 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
+import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.dataflow.graph.state.OperatorLinks;
 import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import io.bullpen.exchange.ExchangeInput;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.KeyClusters;
-import io.bullpen.exchange.RowChannel;
 import io.bullpen.exchange.TileSortOperator;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the operators of one graph, with the channels and tables that they share and the state that they inherit. */
+/** Creates the operators of one graph, with the tables that they share and the state that they inherit. */
 final class OperatorFactory {
     private final Map<String, ReferenceRows> referenceRows;
-    private final TaskLocation location;
-    private final StageList stages;
+    private final ExchangeBuilder exchanges;
     private final GraphMemory memory;
     private final DownstreamQueries queries;
-    private final OperatorTimer timer;
-    private final Map<Object, RowChannel> channelsByKey = new HashMap<>();
-    private final Map<NodeOutput, ExchangeInput> exchangeInputs = new HashMap<>();
-    private final Map<Object, BoundedLink> linksByKey = new HashMap<>();
     private final GraphState state = GraphState.createEmpty();
 
     /** Is cleared after the build, because the operators refer to this factory. */
@@ -52,25 +42,22 @@ final class OperatorFactory {
 
     OperatorFactory(
             Map<String, ReferenceRows> referenceRows,
-            TaskLocation location,
-            StageList stages,
+            ExchangeBuilder exchanges,
             GraphMemory memory,
             DownstreamQueries queries,
-            OperatorTimer timer,
             GraphState previous) {
         this.referenceRows = referenceRows;
-        this.location = location;
-        this.stages = stages;
+        this.exchanges = exchanges;
         this.memory = memory;
         this.queries = queries;
-        this.timer = timer;
         this.previous = previous;
     }
 
-    Operator createOperator(PhysicalNode node, NodeOutput input, ExpressionScope downstream) {
+    /** Returns an operator whose {@code input} and {@code downstream} belong to {@code fragment}. */
+    Operator createOperator(PhysicalNode node, Fragment fragment, NodeOutput input, ExpressionScope downstream) {
         ExpressionScope scope = input.getScope();
         return switch (node.operator()) {
-            case PhysicalOperator.RowWise plan -> createFilter(node, plan, input, downstream);
+            case PhysicalOperator.RowWise plan -> createFilter(node, plan, fragment, input, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneNode(
@@ -78,18 +65,28 @@ final class OperatorFactory {
                         shareKeyTable(input, pane.keys()),
                         scope,
                         downstream,
-                        stages.getStage(input.getStageIndex())::getStep,
+                        fragment.getStages().getStage(input.getStageIndex())::getStep,
                         memory);
-            case PhysicalOperator.Exchange exchange ->
-                new ExchangeOperator(
-                        exchange,
-                        shareChannel(exchange, input, queries.listQueryIds(node)),
-                        createClusters(exchange.order(), input.getStageIndex() + 1),
-                        downstream);
-            case PhysicalOperator.Stateful stateful -> addStatefulNode(node.id(), stateful, input, downstream);
+            case PhysicalOperator.Exchange _ -> createExchange(node, input, fragment, fragment, downstream);
+            case PhysicalOperator.Stateful stateful ->
+                addStatefulNode(node.id(), stateful, fragment, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
+    }
+
+    /** Returns the exchange {@code node} from {@code input} in {@code sender} to {@code downstream} in {@code receiver}. */
+    ExchangeOperator createExchange(
+            PhysicalNode node, NodeOutput input, Fragment sender, Fragment receiver, BatchConsumer downstream) {
+        var plan = (PhysicalOperator.Exchange) node.operator();
+        return exchanges.createExchange(
+                plan,
+                queries.listQueryIds(node),
+                input,
+                sender,
+                receiver,
+                () -> createClusters(plan.order(), receiver.getStages().getStage(input.getStageIndex() + 1)),
+                downstream);
     }
 
     /** Moves or discards the state of the previous graph, once all columns are bound. */
@@ -103,8 +100,14 @@ final class OperatorFactory {
     }
 
     private Operator createFilter(
-            PhysicalNode node, PhysicalOperator.RowWise plan, NodeOutput input, ExpressionScope output) {
+            PhysicalNode node,
+            PhysicalOperator.RowWise plan,
+            Fragment fragment,
+            NodeOutput input,
+            ExpressionScope output) {
         ExpressionScope scope = input.getScope();
+        OutputCollector errors = fragment.getOutputs();
+        Stage stage = fragment.getStages().getStage(input.getStageIndex());
         return switch (plan) {
             case PhysicalOperator.Filter(Expression predicate) -> {
                 // FALSE AND error is FALSE, so the conjuncts of a predicate that can fail are not applied in turn.
@@ -113,46 +116,45 @@ final class OperatorFactory {
                         canFail ? List.of(predicate) : Expressions.splitConjuncts(predicate),
                         scope,
                         output,
-                        queries.bindErrorListener(node, input, scope.getOriginScope(), canFail));
+                        queries.bindErrorListener(node, input, scope.getOriginScope(), canFail, errors));
             }
             case PhysicalOperator.ErrorFilter(List<Expression> checked) ->
                 FilterOperator.ofErrorChecks(
-                        checked, scope, output, queries.bindErrorListener(node, input, scope.getOriginScope(), true));
+                        checked,
+                        scope,
+                        output,
+                        queries.bindErrorListener(node, input, scope.getOriginScope(), true, errors));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join -> createJoin(join, input.getStageIndex(), scope, output);
-            case PhysicalOperator.TileSort sort -> createTileSort(sort, input.getStageIndex(), scope, output);
+            case PhysicalOperator.LookupJoin join -> createJoin(join, stage, scope, output);
+            case PhysicalOperator.TileSort sort -> createTileSort(sort, stage, scope, output);
         };
     }
 
     private Operator createJoin(
-            PhysicalOperator.LookupJoin join, int stageIndex, ExpressionScope input, ExpressionScope output) {
+            PhysicalOperator.LookupJoin join, Stage stage, ExpressionScope input, ExpressionScope output) {
         String name = join.table().name();
         ReferenceRows rows = Objects.requireNonNull(referenceRows.get(name), "referenceRows has no table " + name);
-        return FilterOperator.ofJoin(
-                join,
-                () -> rows.getVersion(stages.getStage(stageIndex).getStep().getVersionNanos()),
-                input,
-                output);
+        return FilterOperator.ofJoin(join, () -> rows.getVersion(stage.getStep().getVersionNanos()), input, output);
     }
 
     /** Adds the columns of {@code join} to {@code scope}. The operator that would remove rows gets no input. */
-    private void bindJoinedColumns(PhysicalOperator.LookupJoin join, int stageIndex, ExpressionScope scope) {
-        createJoin(join, stageIndex, scope, scope.deriveScope(scope));
+    private void bindJoinedColumns(PhysicalOperator.LookupJoin join, Stage stage, ExpressionScope scope) {
+        createJoin(join, stage, scope, scope.deriveScope(scope));
     }
 
     /** A key keeps the cluster that it had when it first occurred. After a change of a table, that only shortens runs. */
-    private @Nullable KeyClusters createClusters(PhysicalOperator.@Nullable MergeOrder order, int stageIndex) {
+    private @Nullable KeyClusters createClusters(PhysicalOperator.@Nullable MergeOrder order, Stage stage) {
         return order == null || order.clusters() == null
                 ? null
                 : new KeyClusters(
-                        order.keys(), order.clusters(), (join, scope) -> bindJoinedColumns(join, stageIndex, scope));
+                        order.keys(), order.clusters(), (join, scope) -> bindJoinedColumns(join, stage, scope));
     }
 
     /** The joins after the sort use its copies of the joined columns. */
     private Operator createTileSort(
-            PhysicalOperator.TileSort plan, int stageIndex, ExpressionScope input, ExpressionScope output) {
-        plan.keys().joins().forEach(join -> bindJoinedColumns(join, stageIndex, input));
+            PhysicalOperator.TileSort plan, Stage stage, ExpressionScope input, ExpressionScope output) {
+        plan.keys().joins().forEach(join -> bindJoinedColumns(join, stage, input));
         Operator sort = new TileSortOperator(plan, input, output);
         for (PhysicalOperator.LookupJoin join : plan.keys().joins()) {
             RowPipeline.listColumns(join).forEach(column -> output.defineColumn(column, sort.bindOutput(column)));
@@ -161,7 +163,11 @@ final class OperatorFactory {
     }
 
     private Operator addStatefulNode(
-            String nodeId, PhysicalOperator.Stateful operator, NodeOutput input, BatchConsumer downstream) {
+            String nodeId,
+            PhysicalOperator.Stateful operator,
+            Fragment fragment,
+            NodeOutput input,
+            BatchConsumer downstream) {
         StatefulNode predecessor = previous.statefulNodes().get(nodeId);
         StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
                 ? predecessor
@@ -177,38 +183,13 @@ final class OperatorFactory {
             shareKeyTable(input, merge.keys());
         }
         state.statefulNodes().put(nodeId, stateful);
-        stages.getStage(input.getStageIndex()).addStatefulNode(stateful);
+        fragment.getStages().getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful;
-    }
-
-    private RowChannel shareChannel(PhysicalOperator.Exchange exchange, NodeOutput input, List<Integer> queryIds) {
-        StageLink inputLink = shareLink(input, input, queryIds);
-        ExchangeInput shared = exchangeInputs.computeIfAbsent(
-                input, _ -> new ExchangeInput(input.getScope(), inputLink, location.taskCount()));
-        // With one task, all routings select the same rows.
-        Object key = (location.taskCount() == 1 && exchange.slicing() == null
-                        ? new PhysicalOperator.Exchange(new Routing.ToSingle(0), exchange.order())
-                        : exchange)
-                .createChannelKey(input);
-        StageLink link = shareLink(key, input, queryIds);
-        return channelsByKey.computeIfAbsent(
-                key, _ -> new RowChannel(exchange.routing(), shared, link, location.taskIndex()));
-    }
-
-    /** Returns the link of the channel {@code key}, which from now on also attributes its failures to {@code queryIds}. */
-    private StageLink shareLink(Object key, NodeOutput input, List<Integer> queryIds) {
-        BoundedLink link = linksByKey.computeIfAbsent(
-                key,
-                _ -> new BoundedLink(
-                        stages.getStage(input.getStageIndex()),
-                        new OperatorGuard(new ArrayList<>(), timer),
-                        memory.getWorkerLimitBytes()));
-        link.addQueries(queryIds);
-        return link;
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {
         var id = new GraphState.StageKeys(
+                input.getScope().getPool(),
                 input.getStageIndex(),
                 keys.stream().map(NamedExpression::toReference).toList());
         SharedKeyTable inherited = previous.keyTables().get(id);

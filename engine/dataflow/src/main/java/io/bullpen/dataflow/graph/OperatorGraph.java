@@ -1,28 +1,36 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StateFileReader;
 import io.bullpen.dataflow.graph.state.StateFileWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
+import io.bullpen.exchange.TaskStrings;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.Step;
 import io.bullpen.state.MemoryExhaustedException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
@@ -32,8 +40,15 @@ public final class OperatorGraph implements TaskGraph {
 
     private final GraphParts parts;
 
+    private final int stageCount;
+    private @Nullable Scheduler timingClock;
+
     private OperatorGraph(GraphParts parts) {
         this.parts = parts;
+        stageCount = parts.getFragments().stream()
+                .mapToInt(fragment -> fragment.getStages().getIndexLimit())
+                .max()
+                .orElseThrow();
     }
 
     /** Returns a graph with empty state and no memory limit. */
@@ -49,44 +64,63 @@ public final class OperatorGraph implements TaskGraph {
             int taskIndex,
             int taskCount,
             PageStore pages) {
-        return create(plan, referenceRows, TaskLocation.ofSeparateProcess(taskIndex, taskCount), pages);
+        TaskLocation location = TaskLocation.ofSeparateProcess(taskIndex, taskCount);
+        return create(plan, referenceRows, GraphContext.ofCallingThread(location, pages, new TaskStrings()));
     }
 
     /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
-    public static TaskGraph create(
-            PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, TaskLocation location, PageStore pages) {
-        return new OperatorGraph(new GraphBuilder(plan, referenceRows, location, pages, null).buildGraph());
+    public static TaskGraph create(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, GraphContext context) {
+        return new OperatorGraph(new GraphBuilder(plan, referenceRows, context, null).buildGraph());
     }
 
     @Override
     public int getStageCount() {
-        return parts.stages().size();
+        return stageCount;
     }
 
     @Override
     public int getMaxBatchRows() {
-        return parts.getPool().getBatchLimit().getMaxRowCount();
+        return parts.getFragments().stream()
+                .mapToInt(fragment -> fragment.getPool().getBatchLimit().getMaxRowCount())
+                .min()
+                .orElseThrow();
     }
 
     @Override
-    public StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs) {
-        parts.stages().getFirst().beginStep(step);
-        for (int index = 0; index < parts.scans().size(); index++) {
-            parts.scans().get(index).emitRows(inputs.get(index));
+    public CompletableFuture<StageOutput> startSourceStage(Step step, Supplier<List<? extends SourceRows>> inputs) {
+        Stage scanStage = parts.getFragments().getFirst().getStages().getStage(0);
+        return startFragments(0, step, stage -> {
+            if (stage.equals(scanStage)) {
+                List<? extends SourceRows> rows = inputs.get();
+                for (int index = 0; index < parts.scans().size(); index++) {
+                    parts.scans().get(index).emitRows(rows.get(index));
+                }
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<StageOutput> startStage(int stageIndex, Step step, List<StageMessage> messages) {
+        Int2ObjectMap<List<StageChannel.Frame>> framesByChannel = StageMessages.groupFrames(messages);
+        return startFragments(stageIndex, step, stage -> stage.receiveFrames(framesByChannel));
+    }
+
+    @Override
+    public CompletableFuture<PageList> startWritingState(int stageIndex, int chainLength) {
+        List<CompletableFuture<PageList>> sections = new ArrayList<>();
+        for (Fragment fragment : parts.getFragments()) {
+            Stage stage = fragment.getStages().findStage(stageIndex);
+            if (stage != null) {
+                sections.add(fragment.runAfterStage(
+                        stage,
+                        () -> stage.writeState(chainLength, parts.context().pages())));
+            }
         }
-        return finishStage(0);
-    }
-
-    @Override
-    public StageOutput runStage(int stage, Step step, List<StageMessage> messages) {
-        parts.stages().get(stage).beginStep(step);
-        parts.stages().get(stage - 1).getExchanges().receiveMessages(messages);
-        return finishStage(stage);
-    }
-
-    @Override
-    public PageList writeState(int stage, int chainLength) {
-        return parts.stages().get(stage).writeState(chainLength, parts.memory().getPages());
+        return Futures.collectAll(sections).thenApply(written -> {
+            PageList state = new PageList();
+            written.forEach(state::addPages);
+            return state;
+        });
     }
 
     @Override
@@ -132,9 +166,7 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
-        return new OperatorGraph(new GraphBuilder(
-                        plan, referenceRows, parts.location(), parts.memory().getPages(), parts)
-                .buildGraph());
+        return new OperatorGraph(new GraphBuilder(plan, referenceRows, parts.context(), parts).buildGraph());
     }
 
     @Override
@@ -151,18 +183,15 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void reconcileMemory() {
-        long maxCacheBytes = parts.memory().getPages().getReservation().getThreadShareBytes() / CACHE_DIVISOR;
-        if (parts.unmanagedOperators().stream()
-                        .mapToLong(Operator::getCacheBytes)
-                        .sum()
-                > maxCacheBytes) {
-            parts.unmanagedOperators().forEach(Operator::clearCaches);
-        }
-        long stringBytes = parts.getPool().getStringResults().getRetainedBytes();
+        GraphContext context = parts.context();
+        long maxCacheBytes = context.getThreadShareBytes()
+                / CACHE_DIVISOR
+                / parts.getFragments().size();
         parts.memory()
-                .reserveBuffers(stringBytes
-                        + parts.unmanagedOperators().stream()
-                                .mapToLong(Operator::getOwnedBytes)
+                .reserveBuffers(context.strings().getRetainedBytes()
+                                / context.location().countLocalTasks()
+                        + parts.getFragments().stream()
+                                .mapToLong(fragment -> fragment.reconcileBuffers(maxCacheBytes))
                                 .sum());
     }
 
@@ -178,12 +207,16 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void setTimingClock(@Nullable Scheduler clock) {
-        parts.timer().setClock(clock);
+        timingClock = clock;
     }
 
     @Override
     public Map<Integer, Long> computeOperatorNanos() {
-        return parts.timer().computeNanosByQuery();
+        Map<Integer, Long> nanosByQuery = new HashMap<>();
+        for (Fragment fragment : parts.getFragments()) {
+            fragment.getTimer().computeNanosByQuery().forEach((id, nanos) -> nanosByQuery.merge(id, nanos, Long::sum));
+        }
+        return nanosByQuery;
     }
 
     private void restoreNode(StatefulNode node, StateFileReader.NodeState state) {
@@ -192,7 +225,9 @@ public final class OperatorGraph implements TaskGraph {
         }
         try {
             node.restoreState(
-                    state, parts.location().taskIndex(), parts.location().taskCount());
+                    state,
+                    parts.context().location().taskIndex(),
+                    parts.context().location().taskCount());
         } catch (MemoryExhaustedException exhaustion) {
             throw exhaustion.withQueryIds(listQueryIds(Collections.max(
                     parts.state().statefulNodes().values(), Comparator.comparingLong(StatefulNode::getRetainedBytes))));
@@ -214,17 +249,37 @@ public final class OperatorGraph implements TaskGraph {
         return Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulNodes();
     }
 
-    @Override
-    public StageOutput finishStage(int stageIndex) {
-        Stage stage = parts.stages().get(stageIndex);
-        if (!stage.tryFinishStep()) {
-            return StageOutput.UNFINISHED;
+    /** {@code input} passes the step's rows to the stage of one fragment. */
+    private CompletableFuture<StageOutput> startFragments(int stageIndex, Step step, Consumer<Stage> input) {
+        List<CompletableFuture<StageOutput>> outputs = new ArrayList<>();
+        for (Fragment fragment : parts.getFragments()) {
+            Stage stage = fragment.getStages().findStage(stageIndex);
+            if (stage != null) {
+                outputs.add(fragment.startStage(
+                        stage, step, CompletableFuture.allOf(), () -> input.accept(stage), timingClock));
+            }
         }
-        List<PagedChunk> chunks = parts.outputs().takeChunks();
+        CompletableFuture<StageOutput> united = Futures.collectAll(outputs).thenApply(this::uniteOutputs);
+        // The first failure is the cause of any other, and must stop the shard before that.
+        outputs.forEach(output -> {
+            var _ = output.exceptionally(failure -> {
+                united.completeExceptionally(failure);
+                return null;
+            });
+        });
+        return united;
+    }
+
+    private StageOutput uniteOutputs(List<StageOutput> outputs) {
         return new StageOutput(
-                stage.getExchanges().takeMessages(),
-                chunks,
-                parts.computedRows().takeCount(),
-                parts.memory().takeLargestLoadBytes());
+                IntStream.range(0, parts.context().location().taskCount())
+                        .mapToObj(receiver -> StageMessages.uniteMessages(outputs.stream()
+                                .map(output -> output.messages().get(receiver))
+                                .toList()))
+                        .toList(),
+                outputs.stream().flatMap(output -> output.chunks().stream()).toList(),
+                outputs.stream().mapToLong(StageOutput::computedRowCount).sum(),
+                parts.memory().takeLargestLoadBytes(),
+                outputs.stream().mapToLong(StageOutput::busyNanos).sum());
     }
 }

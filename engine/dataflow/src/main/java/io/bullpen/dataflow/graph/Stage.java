@@ -4,16 +4,22 @@ import io.bullpen.dataflow.graph.state.StateFileWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The operators that run between two rounds of messages. */
+/** The operators of one fragment that run between two rounds of messages. */
 final class Stage {
     private final List<StepListener> listeners = new ArrayList<>();
 
@@ -22,6 +28,11 @@ final class Stage {
 
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
+    private final Int2ObjectMap<StageChannel> inputsByChannel = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The work that was appended last. Unlike the other fields, it belongs to the thread that drives the graph. */
+    private CompletableFuture<?> lastWork = CompletableFuture.allOf();
+
     private @Nullable Step currentStep;
     private int finishedCount;
 
@@ -69,6 +80,28 @@ final class Stage {
         idleEndNanos.add(Long.MAX_VALUE);
     }
 
+    void addInput(int channelIndex, StageChannel channel) {
+        inputsByChannel.put(channelIndex, channel);
+    }
+
+    /** Passes each of this stage's channels its frames, if it has any. */
+    void receiveFrames(Int2ObjectMap<List<StageChannel.Frame>> framesByChannel) {
+        for (Int2ObjectMap.Entry<StageChannel> input : Int2ObjectMaps.fastIterable(inputsByChannel)) {
+            List<StageChannel.Frame> frames = framesByChannel.get(input.getIntKey());
+            if (frames != null) {
+                input.getValue().receiveFrames(frames);
+            }
+        }
+    }
+
+    /** Calls {@code starter} once {@code dependencies} and all earlier work of this stage have succeeded. */
+    <T> CompletableFuture<T> appendWork(CompletableFuture<?> dependencies, Supplier<CompletableFuture<T>> starter) {
+        CompletableFuture<T> work =
+                CompletableFuture.allOf(lastWork, dependencies).thenCompose(_ -> starter.get());
+        lastWork = CompletableFuture.allOf(work);
+        return work;
+    }
+
     void addStatefulNode(StatefulNode node) {
         statefulNodes.add(node);
     }
@@ -81,7 +114,7 @@ final class Stage {
         return Objects.requireNonNull(currentStep);
     }
 
-    /** Returns the exchanges that end this stage and begin the next. */
+    /** Returns the channels that end this stage. */
     ExchangeGroup getExchanges() {
         return exchanges;
     }

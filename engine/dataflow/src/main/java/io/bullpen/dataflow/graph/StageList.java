@@ -6,32 +6,52 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageLink;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The stages of a graph under construction. */
+/** The stages of one fragment. It has only those in which one of its operators runs. */
 final class StageList {
-    private final List<Stage> stages = new ArrayList<>();
+    private final NavigableMap<Integer, Stage> stagesByIndex = new TreeMap<>();
     private final TaskLocation location;
+    private final IntSupplier channelIndexes;
     private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer());
 
-    StageList(TaskLocation location) {
+    StageList(TaskLocation location, IntSupplier channelIndexes) {
         this.location = location;
-        stages.add(new Stage(location));
+        this.channelIndexes = channelIndexes;
     }
 
-    List<Stage> getStages() {
-        return stages;
+    /** Returns a number above all indexes. */
+    int getIndexLimit() {
+        return stagesByIndex.isEmpty() ? 0 : stagesByIndex.lastKey() + 1;
     }
 
+    @Nullable
+    Stage findStage(int index) {
+        return stagesByIndex.get(index);
+    }
+
+    /** Returns the stage at {@code index}, which it adds if necessary. */
     Stage getStage(int index) {
-        return stages.get(index);
+        return stagesByIndex.computeIfAbsent(index, _ -> new Stage(location));
     }
 
-    /** Returns the link from the stage at {@code index} to the next. */
+    /** Returns the link from the stage at {@code index} to the next stage of the same fragment. */
     StageLink getLink(int index) {
-        return getStage(index).getExchanges();
+        return createLink(index, this);
+    }
+
+    /** Returns the link from the stage at {@code index} to the next stage of {@code receiver}. */
+    StageLink createLink(int index, StageList receiver) {
+        return channel -> {
+            int channelIndex = channelIndexes.getAsInt();
+            receiver.getStage(index + 1).addInput(channelIndex, channel);
+            return getStage(index).getExchanges().addChannel(channelIndex, channel);
+        };
     }
 
     /** Sets the guard of the operators that are added next. */
@@ -39,13 +59,10 @@ final class StageList {
         this.guard = guard;
     }
 
-    /** Adds the {@code operator} that turns {@code input} into {@code output}. */
+    /** Adds the {@code operator} that turns {@code input}, which this fragment produces, into {@code output}. */
     void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
-        while (stages.size() <= output.getStageIndex()) {
-            stages.add(new Stage(location));
-        }
         input.getScope().addConsumer(guard.guardConsumer(operator));
-        stages.get(input.getStageIndex()).addListener(guard.guardListener(operator));
+        getStage(input.getStageIndex()).addListener(guard.guardListener(operator));
         output.setSource(expression -> operator.bindOutput((ColumnReference) expression));
     }
 
@@ -71,6 +88,6 @@ final class StageList {
     }
 
     void flushExchanges() {
-        stages.forEach(stage -> stage.getExchanges().flushChannels());
+        stagesByIndex.values().forEach(stage -> stage.getExchanges().flushChannels());
     }
 }

@@ -6,6 +6,7 @@ import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
@@ -14,14 +15,19 @@ import io.bullpen.runtime.stateless.DroppedRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operators of one task under one physical plan. It runs on the task's thread.
+ * The operators of one shard under one physical plan. One thread at a time calls it, and its {@link GraphContext} decides where they run.
  *
  * <p>Exchanges divide the plan into stages. Each stage processes the steps in order, and an earlier stage may be
  * several steps ahead of a later one. What stage {@code s} sends during a step is the input of stage {@code s + 1}
- * for that step, also when a task sends to itself.
+ * for that step, also when a shard sends to itself.
+ *
+ * <p>A method named {@code start...} returns at once, and a stage may be started again before it has finished. The other forms wait, so
+ * they suit only a graph that runs on the calling thread.
  */
 public interface TaskGraph {
     /** Returns the number of stages, which is the same in every task. */
@@ -30,26 +36,39 @@ public interface TaskGraph {
     /** Returns the rows per batch for which the buffers of this plan have room. */
     int getMaxBatchRows();
 
-    /** Runs stage 0 for one step, with an input for each scan in plan order. A task that reads no partition has no rows and sends nothing. */
-    StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs);
+    /**
+     * Starts stage 0 for one step. A shard that reads no partition has no rows and sends nothing.
+     *
+     * @param inputs is called on the source queue, and supplies an input for each scan in plan order
+     */
+    CompletableFuture<StageOutput> startSourceStage(Step step, Supplier<List<? extends SourceRows>> inputs);
+
+    default StageOutput runSourceStage(Step step, List<? extends SourceRows> inputs) {
+        return Futures.awaitResult(startSourceStage(step, () -> inputs));
+    }
 
     /** Runs stage 0 of a plan with one scan. */
     default StageOutput runSourceStage(Step step, SourceRows rows) {
         return runSourceStage(step, List.of(rows));
     }
 
-    /** Runs a later stage for one step, with the possibly empty message of each task, by task index. */
-    StageOutput runStage(int stage, Step step, List<StageMessage> messages);
+    /** Starts a later stage for one step, with the possibly empty message of each shard, by shard index. */
+    CompletableFuture<StageOutput> startStage(int stage, Step step, List<StageMessage> messages);
 
-    /** Continues a stage whose output is not {@link StageOutput#isFinished finished}. No other stage may run before that. */
-    StageOutput finishStage(int stage);
+    default StageOutput runStage(int stage, Step step, List<StageMessage> messages) {
+        return Futures.awaitResult(startStage(stage, step, messages));
+    }
 
     /**
-     * Returns the state of {@code stage} after a step that is a cut. Those of a checkpoint's stages are
+     * Returns the state of {@code stage} after the step that it has started last, which is a cut. Those of a checkpoint's stages are
      * concatenated into one state file. An operator writes a snapshot first and then at least once in every
      * {@code chainLength} checkpoints, and deltas otherwise.
      */
-    PageList writeState(int stage, int chainLength);
+    CompletableFuture<PageList> startWritingState(int stage, int chainLength);
+
+    default PageList writeState(int stage, int chainLength) {
+        return Futures.awaitResult(startWritingState(stage, chainLength));
+    }
 
     /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, and releases those. */
     void restoreState(StoredState stored);
@@ -111,15 +130,14 @@ public interface TaskGraph {
      * @param messages the possibly empty input of the next stage, by task index
      * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
      * @param loadedBytes the most evicted state that an operator has loaded at a time
+     * @param busyNanos the duration of all work items together
      */
-    record StageOutput(List<StageMessage> messages, List<PagedChunk> chunks, long computedRowCount, long loadedBytes) {
-        static final StageOutput UNFINISHED = new StageOutput(List.of(), List.of(), 0, 0);
-
-        /** Returns false if the stage has yielded its thread during a pass over state on disk. */
-        public boolean isFinished() {
-            return !messages.isEmpty();
-        }
-
+    record StageOutput(
+            List<StageMessage> messages,
+            List<PagedChunk> chunks,
+            long computedRowCount,
+            long loadedBytes,
+            long busyNanos) {
         /** Returns all chunks in memory, and releases their pages. */
         public List<OutputChunk> takeChunks() {
             return chunks.stream().map(PagedChunk::takeChunk).toList();

@@ -9,13 +9,12 @@ import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.PlanCache;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Futures;
@@ -39,10 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GraphSwitcher {
     private final ShardAssignment task;
-    private final TaskLocation location;
+    private final GraphContext context;
     private final PlanCache planCache;
     private final Scope scope;
-    private final PageStore pages;
     private final CheckpointStore store;
     private final SourceReaders readers;
 
@@ -62,17 +60,15 @@ public final class GraphSwitcher {
 
     public GraphSwitcher(
             ShardAssignment task,
-            TaskLocation location,
+            GraphContext context,
             PlanCache planCache,
             Scope scope,
-            PageStore pages,
             CheckpointStore store,
             SourceReaders readers) {
         this.task = task;
-        this.location = location;
+        this.context = context;
         this.planCache = planCache;
         this.scope = scope;
-        this.pages = pages;
         this.store = store;
         this.readers = readers;
     }
@@ -210,7 +206,7 @@ public final class GraphSwitcher {
         PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, timeNanos);
         Map<String, ReferenceRows> referenceRows = planCache.bindReferenceRows(queries);
         graph = graph == null
-                ? OperatorGraph.create(plan, referenceRows, location, pages)
+                ? OperatorGraph.create(plan, referenceRows, context)
                 : graph.switchPlan(plan, referenceRows);
         return graph;
     }

@@ -2,19 +2,24 @@ package io.bullpen.dataflow.step;
 
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.protocol.TaskMessage;
+import io.bullpen.environment.Futures;
 import io.bullpen.runtime.Step;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard has received and produced for one announced, unfinished step. */
 final class PendingStep {
     private final TaskMessage.StepStart announcement;
     private final Step interval;
     private final CompletableFuture<Void> outputCommitted;
-    private final PageList state = new PageList();
+    private final List<CompletableFuture<PageList>> stateSections = new ArrayList<>();
     private List<SourcePoint> replayPoints = List.of();
 
     /** The input of the next stage by sender. Stage 0 needs none. */
@@ -22,7 +27,11 @@ final class PendingStep {
 
     private boolean hasAllInputs = true;
 
-    private int nextStage;
+    private int startedCount;
+    private int finishedCount;
+
+    /** The output of the stage that has started last, from its completion until it is passed on. */
+    private TaskGraph.@Nullable StageOutput output;
 
     PendingStep(TaskMessage.StepStart announcement, Position start, CompletableFuture<Void> outputCommitted) {
         this.outputCommitted = outputCommitted;
@@ -51,30 +60,56 @@ final class PendingStep {
         hasAllInputs = true;
     }
 
-    /** Returns the index of the stage that runs next. */
-    int getNextStage() {
-        return nextStage;
+    int countStartedStages() {
+        return startedCount;
+    }
+
+    /** Returns the number of stages whose output has been passed on. */
+    int countFinishedStages() {
+        return finishedCount;
     }
 
     boolean hasAllInputs() {
         return hasAllInputs;
     }
 
-    List<StageMessage> getStageInputs() {
-        return stageInputs;
-    }
-
-    void addState(PageList section) {
-        state.addPages(section);
-    }
-
-    void finishStage() {
+    /** Starts the next stage, and returns its input. */
+    List<StageMessage> takeStageInputs() {
+        List<StageMessage> inputs = stageInputs;
         stageInputs = List.of();
         hasAllInputs = false;
-        nextStage++;
+        startedCount++;
+        return inputs;
     }
 
-    PageList getState() {
+    void setOutput(TaskGraph.StageOutput newOutput) {
+        output = newOutput;
+    }
+
+    boolean hasOutput() {
+        return output != null;
+    }
+
+    /** Finishes the stage that has started last. */
+    TaskGraph.StageOutput takeOutput() {
+        TaskGraph.StageOutput taken = Objects.requireNonNull(output);
+        output = null;
+        finishedCount++;
+        return taken;
+    }
+
+    void addState(CompletableFuture<PageList> section) {
+        stateSections.add(section);
+    }
+
+    boolean isStateWritten() {
+        return stateSections.stream().allMatch(CompletableFuture::isDone);
+    }
+
+    /** Requires {@link #isStateWritten}. */
+    PageList takeState() {
+        PageList state = new PageList();
+        stateSections.forEach(section -> state.addPages(Futures.awaitResult(section)));
         return state;
     }
 

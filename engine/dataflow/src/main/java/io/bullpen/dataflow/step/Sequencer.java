@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sequencer {
     /** The steps that may be in progress at once. More of them hide stragglers, and cost memory. */
-    private static final int STEP_CREDITS = 3;
+    public static final int STEP_CREDITS = 3;
 
     /** A stage cannot be preempted, so a catch-up dataflow takes shorter steps than the primary that it delays. */
     private static final int CATCH_UP_BUDGET_DIVISOR = 4;

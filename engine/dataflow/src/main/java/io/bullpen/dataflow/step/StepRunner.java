@@ -25,13 +25,12 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one shard's stages of announced steps as their inputs arrive, oldest step first.
- * It runs one stage per scheduler action, so that messages are handled in between.
+ * Starts one shard's stages of the announced steps as their inputs arrive, and passes their outputs on. Each stage starts and finishes
+ * the steps in order, and does not wait for one step before it starts the next.
  */
 public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
@@ -57,11 +56,7 @@ public final class StepRunner {
     private List<SourcePoint> finishedReplayPoints = List.of();
 
     private long finishedStep;
-    private boolean runScheduled;
-    private long runStartNanos;
-
-    /** The step whose next stage has yielded the thread. */
-    private @Nullable PendingStep yieldedStep;
+    private long busyNanos;
 
     public StepRunner(
             ShardLinks links,
@@ -93,14 +88,14 @@ public final class StepRunner {
 
     public void onCatalog(Catalog newCatalog) {
         catalog = newCatalog;
-        scheduleRun();
+        advanceSteps();
     }
 
     /** {@code outputCommitted} completes when the task has committed the output of the step. */
     public void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted) {
         pendingSteps.put(start.step(), new PendingStep(start, announcedEnd, outputCommitted));
         announcedEnd = start.end();
-        scheduleRun();
+        advanceSteps();
     }
 
     public Map<String, OperatorProfile> profileQuery(int queryId) {
@@ -120,60 +115,33 @@ public final class StepRunner {
     /** Takes the input of the stage after the one that this shard has last run in {@code step}, by sending shard. */
     public void onStageInput(long step, List<StageMessage> inputs) {
         Objects.requireNonNull(pendingSteps.get(step)).setStageInputs(inputs);
-        scheduleRun();
+        advanceSteps();
     }
 
-    private void scheduleRun() {
-        if (runScheduled) {
-            return;
-        }
-        runScheduled = true;
-        scope.execute(() -> {
-            runScheduled = false;
-            long startMillis = scope.getElapsedMillis();
-            runStartNanos = scope.getElapsedNanos();
-            if (tryRunStage()) {
-                counters.addAmount(TaskMetric.BUSY_MILLIS, scope.getElapsedMillis() - startMillis);
-                scheduleRun();
-            }
-        });
-    }
-
-    private boolean tryRunStage() {
-        if (yieldedStep != null) {
-            finishStage(yieldedStep, getGraph().finishStage(yieldedStep.getNextStage()));
-            return true;
-        }
-        int predecessorStage = Integer.MAX_VALUE;
-        for (PendingStep step : pendingSteps.values()) {
+    private void advanceSteps() {
+        int startedLimit = Integer.MAX_VALUE;
+        int finishedLimit = Integer.MAX_VALUE;
+        for (PendingStep step : List.copyOf(pendingSteps.values())) {
             if (step.getAnnouncement().catalogVersion() > catalog.version() || !tryPrepareGraph(step)) {
-                return false;
+                return;
             }
-            int stage = step.getNextStage();
-            if (stage < predecessorStage && step.hasAllInputs()) {
-                long startMillis = scope.getEpochMillis();
-                runStage(step);
-                logStage(step, stage, startMillis);
-                return true;
+            if (step.hasOutput() && step.countFinishedStages() < finishedLimit) {
+                finishStage(step);
             }
-            if (step.getAnnouncement().planChange()) {
-                return false;
+            if (step.hasAllInputs() && step.countStartedStages() < startedLimit) {
+                startStage(step);
             }
-            predecessorStage = stage;
+            if (step.getAnnouncement().step() == finishedStep + 1
+                    && step.countFinishedStages() == getGraph().getStageCount()
+                    && step.isStateWritten()) {
+                finishStep(step);
+            } else if (step.getAnnouncement().planChange()) {
+                return;
+            } else {
+                startedLimit = step.countStartedStages();
+                finishedLimit = step.countFinishedStages();
+            }
         }
-        return false;
-    }
-
-    private void logStage(PendingStep step, int stage, long startMillis) {
-        LOGGER.debug(
-                "shard={} step={} step_end={} checkpoint={} stage={} start={} end={}",
-                links.getShard(),
-                step.getAnnouncement().step(),
-                TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
-                step.getAnnouncement().checkpoint(),
-                stage,
-                startMillis,
-                scope.getEpochMillis());
     }
 
     private boolean tryPrepareGraph(PendingStep step) {
@@ -181,57 +149,70 @@ public final class StepRunner {
         if (graphs.isCurrent() || start.equals(step.getInterval().end())) {
             return true;
         }
-        return step.getAnnouncement().step() == finishedStep + 1
-                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints, this::scheduleRun);
+        long startNanos = scope.getElapsedNanos();
+        boolean switched = step.getAnnouncement().step() == finishedStep + 1
+                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints, this::advanceSteps);
+        addBusyTime(scope.getElapsedNanos() - startNanos);
+        return switched;
     }
 
-    private void runStage(PendingStep step) {
-        getGraph().setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
-        TaskGraph currentGraph = getGraph();
-        int stage = step.getNextStage();
-        TaskGraph.StageOutput output;
-        if (stage == 0) {
-            output = currentGraph.runSourceStage(step.getInterval(), readers.releaseRows(step.getInterval()));
-            step.setReplayPoints(readers.advanceReplayPoints(step.getInterval().end()));
-        } else {
-            output = currentGraph.runStage(stage, step.getInterval(), step.getStageInputs());
-        }
-        finishStage(step, output);
-    }
-
-    private void finishStage(PendingStep step, TaskGraph.StageOutput output) {
-        exchange.getHistory()
-                .addWork(
-                        step.getAnnouncement().step(),
-                        step.getNextStage(),
-                        scope.getElapsedNanos() - runStartNanos,
-                        output.isFinished() ? output.computedRowCount() : 0);
-        yieldedStep = output.isFinished() ? null : step;
-        if (yieldedStep != null) {
-            return;
-        }
-        int stage = step.getNextStage();
-        counters.addAmount(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
-        step.finishStage();
-        boolean lastStage = step.getNextStage() == getGraph().getStageCount();
-        exchange.addOutput(
-                step.getAnnouncement().step(),
-                stage,
-                lastStage,
-                outputRouter.routeOutput(output, step.getInterval().end(), catalog));
+    private void startStage(PendingStep step) {
+        TaskGraph graph = getGraph();
+        graph.setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
+        int stage = step.countStartedStages();
+        List<StageMessage> inputs = step.takeStageInputs();
+        CompletableFuture<TaskGraph.StageOutput> output = stage == 0
+                ? graph.startSourceStage(step.getInterval(), () -> releaseRows(step))
+                : graph.startStage(stage, step.getInterval(), inputs);
+        scope.whenDone(output, finished -> {
+            step.setOutput(finished);
+            advanceSteps();
+        });
         if (step.getAnnouncement().checkpoint()) {
-            step.addState(writeState(stage));
-        }
-        if (lastStage) {
-            finishStep(step);
+            CompletableFuture<Long> outputMillis = output.thenApply(_ -> scope.getElapsedMillis());
+            CompletableFuture<PageList> state = graph.startWritingState(stage, store.getChainLength());
+            step.addState(state);
+            scope.whenDone(
+                    state.thenCombine(outputMillis, (_, startMillis) -> scope.getElapsedMillis() - startMillis),
+                    millis -> {
+                        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, millis);
+                        advanceSteps();
+                    });
         }
     }
 
-    private PageList writeState(int stage) {
-        long startMillis = scope.getElapsedMillis();
-        PageList state = getGraph().writeState(stage, store.getChainLength());
-        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, scope.getElapsedMillis() - startMillis);
-        return state;
+    private List<TaskGraph.SourceRows> releaseRows(PendingStep step) {
+        step.setReplayPoints(readers.advanceReplayPoints(step.getInterval().end()));
+        return readers.releaseRows(step.getInterval());
+    }
+
+    private void finishStage(PendingStep step) {
+        long stepNumber = step.getAnnouncement().step();
+        int stage = step.countFinishedStages();
+        TaskGraph.StageOutput output = step.takeOutput();
+        exchange.getHistory().addWork(stepNumber, stage, output.busyNanos(), output.computedRowCount());
+        counters.addAmount(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
+        addBusyTime(output.busyNanos());
+        exchange.addOutput(
+                stepNumber,
+                stage,
+                /* lastStage= */ stage + 1 == getGraph().getStageCount(),
+                outputRouter.routeOutput(output, step.getInterval().end(), catalog));
+        LOGGER.debug(
+                "shard={} step={} step_end={} checkpoint={} stage={} start={} end={}",
+                links.getShard(),
+                stepNumber,
+                TimeUnit.NANOSECONDS.toMillis(step.getInterval().end().timeNanos()),
+                step.getAnnouncement().checkpoint(),
+                stage,
+                scope.getEpochMillis() - TimeUnit.NANOSECONDS.toMillis(output.busyNanos()),
+                scope.getEpochMillis());
+    }
+
+    private void addBusyTime(long nanos) {
+        long countedMillis = TimeUnit.NANOSECONDS.toMillis(busyNanos);
+        busyNanos += nanos;
+        counters.addAmount(TaskMetric.BUSY_MILLIS, TimeUnit.NANOSECONDS.toMillis(busyNanos) - countedMillis);
     }
 
     private void finishStep(PendingStep step) {
@@ -250,7 +231,7 @@ public final class StepRunner {
     private void reportCheckpoint(PendingStep step) {
         List<SourcePoint> replayPoints = step.getReplayPoints();
         scope.whenDone(
-                store.writeFile(finishedStep, step.getState()),
+                store.writeFile(finishedStep, step.takeState()),
                 files -> links.sendToRowStart(CheckpointPart.ofShard(replayPoints, files)));
         scope.whenDone(step.getOutputCommitted(), _ -> links.sendToRowStart(new ShardMessage.OutputCommitted()));
     }

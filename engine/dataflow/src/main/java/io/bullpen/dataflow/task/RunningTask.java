@@ -28,6 +28,7 @@ import io.bullpen.dataflow.step.StepPublisher;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
+import io.bullpen.exchange.TaskStrings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,7 @@ final class RunningTask {
                 () -> outputFull,
                 this::updateCredit,
                 exchange,
+                new TaskStrings(),
                 timer,
                 this::onReadProgress);
         for (ShardActor actor : actors) {

@@ -5,6 +5,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointCollector;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
+import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.state.StoredState;
@@ -26,6 +27,7 @@ import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.StateMonitor;
 import io.bullpen.dataflow.step.StepRunner;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.WorkQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -80,8 +82,10 @@ final class Shard {
                         this::onProgress))
                 .toList());
         var links = new ShardLinks(task.links(), assignment.shard(), settings.maxSingleRowTasks());
-        var graphs =
-                new GraphSwitcher(assignment, links.getLocation(), host.getPlanCache(), scope, pages, store, readers);
+        WorkQueue ownQueue = WorkQueue.ofExecutor(scope);
+        var context = new GraphContext(
+                links.getLocation(), pages, task.strings(), ownQueue, ownQueue, scope::getElapsedNanos);
+        var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
         var router = new OutputRouter(
                 assignment.shard(),
                 task.links().getShardMap(),

@@ -5,6 +5,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.TaskLocation;
@@ -15,6 +16,7 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.source.LoopbackSource;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogLoopback;
+import io.bullpen.exchange.TaskStrings;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
@@ -62,9 +64,11 @@ public final class PlanWarmer {
         Map<String, ReferenceRows> references = tables.stream()
                 .collect(Collectors.toMap(entry -> entry.table().name(), ReferenceEntry::getNewestVersion));
         StringDictionary strings = collectStrings(tables);
+        List<TaskStrings> taskStrings = List.of(new TaskStrings(), new TaskStrings());
         IntStream.range(0, TASK_COUNT).forEach(task -> {
             var location = new TaskLocation(task, TASK_COUNT, other -> other / 2 == task / 2);
-            graphs.add(OperatorGraph.create(plan, references, location, pages));
+            graphs.add(OperatorGraph.create(
+                    plan, references, GraphContext.ofCallingThread(location, pages, taskStrings.get(task / 2))));
             sourcesByTask.add(plan.listStreams().stream()
                     .<Function<Step, TaskGraph.SourceRows>>map(table -> {
                         SyntheticRows rows = new SyntheticRows(table, task, strings);

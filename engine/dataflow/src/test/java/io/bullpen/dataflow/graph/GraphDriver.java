@@ -6,6 +6,9 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.exchange.TaskStrings;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,6 +41,8 @@ final class GraphDriver {
     private final Random memoryRandom;
     private final int chainLength;
     private final CollectedOutput output = new CollectedOutput();
+    private final List<Runnable> waitingItems = new ArrayList<>();
+    private final WorkQueue queue = WorkQueue.ofExecutor(waitingItems::add);
     private List<DrivenTask> tasks = List.of();
 
     private final class DrivenTask {
@@ -110,11 +116,18 @@ final class GraphDriver {
                 .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
                 .toList();
         PhysicalPlan plan = scenario.buildPlan(timeNanos, started.size());
+        Map<Integer, TaskStrings> stringsByWorker = new HashMap<>();
         for (int index = 0; index < started.size(); index++) {
             int worker = index / TASKS_PER_WORKER;
             var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
-            TaskGraph graph =
-                    OperatorGraph.create(plan, scenario.getReferenceRows(), location, started.get(index).pages);
+            var context = new GraphContext(
+                    location,
+                    started.get(index).pages,
+                    stringsByWorker.computeIfAbsent(worker, _ -> new TaskStrings()),
+                    queue,
+                    queue,
+                    () -> 0);
+            TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
             tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, reader)));
             reader.graph = graph;
@@ -123,49 +136,62 @@ final class GraphDriver {
         tasks = started;
     }
 
-    /** Runs each stage for all of {@code steps} before the next stage, so that senders are ahead of receivers. */
+    /** Starts each stage for all of {@code steps} before the next stage, so that senders are ahead of receivers. */
     private void runSteps(List<Step> steps, Deque<EventRow> unreleasedRows) {
         Map<Step, List<TaskGraph.StageOutput>> outputsByStep = new HashMap<>();
         for (int stage = 0; stage < tasks.getFirst().graph.getStageCount(); stage++) {
+            List<CompletableFuture<List<TaskGraph.StageOutput>>> outputs = new ArrayList<>();
             for (Step step : steps) {
-                List<TaskGraph.StageOutput> outputs = new ArrayList<>(
+                outputs.add(Futures.collectAll(
                         stage == 0
-                                ? runSourceStage(step, unreleasedRows)
-                                : runStage(stage, step, outputsByStep.get(step)));
-                for (int index = 0; index < outputs.size(); index++) {
-                    while (!outputs.get(index).isFinished()) {
-                        outputs.set(index, tasks.get(index).graph.finishStage(stage));
-                    }
-                }
-                outputs.forEach(stageOutput -> stageOutput.takeChunks().forEach(output::addChunk));
-                outputsByStep.put(step, outputs);
+                                ? startSourceStage(step, unreleasedRows)
+                                : startStage(stage, step, outputsByStep.get(step))));
+            }
+            for (Step step : steps) {
+                outputsByStep.put(step, awaitResult(outputs.removeFirst()));
+                outputsByStep
+                        .get(step)
+                        .forEach(stageOutput -> stageOutput.takeChunks().forEach(output::addChunk));
             }
         }
     }
 
-    private List<TaskGraph.StageOutput> runSourceStage(Step step, Deque<EventRow> unreleasedRows) {
+    /** Runs work items in a random order until {@code future} is done. */
+    private <T> T awaitResult(CompletableFuture<T> future) {
+        while (!future.isDone()) {
+            waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
+        }
+        return Futures.awaitResult(future);
+    }
+
+    private List<CompletableFuture<TaskGraph.StageOutput>> startSourceStage(Step step, Deque<EventRow> unreleasedRows) {
         List<EventRow> released = new ArrayList<>();
         while (!unreleasedRows.isEmpty() && step.end().isAbove(BoxedSource.getPosition(unreleasedRows.getFirst()))) {
             released.add(unreleasedRows.removeFirst());
         }
         Collections.shuffle(released, random);
-        for (EventRow row : released) {
-            int keyGroup = KeyGroups.getFirst(row.partition(), GraphWorkload.PARTITION_COUNT);
-            tasks.get(KeyGroups.getOwner(keyGroup, tasks.size()))
-                    .sources
-                    .get(workload.getStreamIndex(row.offset()))
-                    .addRow(row);
-        }
-        return tasks.stream()
-                .map(task -> task.graph.runSourceStage(step, task.sources))
+        return IntStream.range(0, tasks.size())
+                .mapToObj(index -> tasks.get(index).graph.startSourceStage(step, () -> loadSources(index, released)))
                 .toList();
     }
 
-    private List<TaskGraph.StageOutput> runStage(int stage, Step step, List<TaskGraph.StageOutput> sent) {
+    private List<BoxedSource> loadSources(int taskIndex, List<EventRow> released) {
+        List<BoxedSource> sources = tasks.get(taskIndex).sources;
+        for (EventRow row : released) {
+            int keyGroup = KeyGroups.getFirst(row.partition(), GraphWorkload.PARTITION_COUNT);
+            if (KeyGroups.getOwner(keyGroup, tasks.size()) == taskIndex) {
+                sources.get(workload.getStreamIndex(row.offset())).addRow(row);
+            }
+        }
+        return sources;
+    }
+
+    private List<CompletableFuture<TaskGraph.StageOutput>> startStage(
+            int stage, Step step, List<TaskGraph.StageOutput> sent) {
         return IntStream.range(0, tasks.size())
                 .mapToObj(index -> tasks.get(index)
                         .graph
-                        .runStage(
+                        .startStage(
                                 stage,
                                 step,
                                 sent.stream()
@@ -177,7 +203,7 @@ final class GraphDriver {
     private void writeStateFile(DrivenTask task) {
         PageList file = new PageList();
         for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
-            file.addPages(task.graph.writeState(stage, chainLength));
+            file.addPages(awaitResult(task.graph.startWritingState(stage, chainLength)));
         }
         for (PageFile pageFile : file.listPageFiles()) {
             if (pageFile.isFrozen()) {

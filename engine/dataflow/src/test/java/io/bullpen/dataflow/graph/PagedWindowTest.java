@@ -3,7 +3,10 @@ package io.bullpen.dataflow.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.exchange.TaskStrings;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,16 +41,20 @@ class PagedWindowTest {
         Step step = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE / 2), false);
 
         try (PageStore pages = new PageStore(new MemoryAccount(1 << 16, 1), new DiskAccount(spillDirectory, 1))) {
+            AtomicInteger itemCount = new AtomicInteger();
+            WorkQueue queue = WorkQueue.ofExecutor(item -> {
+                itemCount.incrementAndGet();
+                item.run();
+            });
+            var context = new GraphContext(
+                    TaskLocation.ofSeparateProcess(0, 1), pages, new TaskStrings(), queue, queue, () -> 0);
             TaskGraph graph =
-                    OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), 0, 1, pages);
-            TaskGraph.StageOutput output =
-                    graph.runStage(1, step, graph.runSourceStage(step, source).messages());
-            int yieldCount = 0;
-            for (; !output.isFinished(); yieldCount++) {
-                output = graph.finishStage(1);
-            }
+                    OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), context);
+            List<StageMessage> messages = graph.runSourceStage(step, source).messages();
+            itemCount.set(0);
+            graph.runStage(1, step, messages);
 
-            assertThat(yieldCount).isGreaterThan(5);
+            assertThat(itemCount.get() - 1).isGreaterThan(5);
         }
     }
 }

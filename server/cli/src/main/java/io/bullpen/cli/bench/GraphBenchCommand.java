@@ -60,14 +60,17 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--no-statistics", description = "Create the queries before the stream has any row.")
     private boolean omitsStatistics;
 
-    @Option(names = "--tasks", description = "Number of tasks.")
+    @Option(names = "--tasks", description = "Number of shards.")
     private int taskCount = 4;
 
     @Option(names = "--workers", description = "Number of workers. Only rows between two of them are encoded.")
     private int workerCount = 1;
 
-    @Option(names = "--threads", description = "Number of threads that run the tasks of a stage.")
+    @Option(names = "--threads", description = "Number of threads that run work items.")
     private int threadCount = 1;
+
+    @Option(names = "--batch-steps", description = "Number of steps that are decoded in advance, and then overlap.")
+    private int batchStepCount = 1;
 
     @Option(names = "--rate", description = "Events per second of event time.")
     private long rate = Schedule.DEFAULT_RATE;
@@ -92,10 +95,11 @@ public final class GraphBenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (workerCount < 1 || threadCount < 1) {
+        if (workerCount < 1 || threadCount < 1 || batchStepCount < 1) {
             throw new CommandLine.ParameterException(
                     command.commandLine(),
-                    "--workers is %d and --threads is %d; use at least 1 for each".formatted(workerCount, threadCount));
+                    "--workers is %d, --threads is %d and --batch-steps is %d; use at least 1 for each"
+                            .formatted(workerCount, threadCount, batchStepCount));
         }
         var settings = new GraphBenchmark.Settings(
                 directory,
@@ -111,6 +115,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 taskCount,
                 workerCount,
                 threadCount,
+                batchStepCount,
                 rate,
                 stepMillis,
                 warmUpSeconds,

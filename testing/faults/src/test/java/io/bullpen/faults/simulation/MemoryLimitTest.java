@@ -242,7 +242,7 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K33", message = "failed")
+    @ExpectedFailure(bug = "K33", message = "expected: \"running\"")
     void countsMoreDistinctValuesInOneGroupThanFitTheMemory() throws IOException {
         Files.delete(directory.resolve("spill"));
         startClusterWithoutQuery("off");

@@ -13,6 +13,7 @@ import io.bullpen.formats.RowDecoder;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** The source rows that one task has received for the next step. */
@@ -24,9 +25,9 @@ final class DecodedRows implements TaskGraph.SourceRows {
     private final List<SqlType> types;
     private final List<StringDictionary> dictionaries;
     private final List<Vector[]> batches = new ArrayList<>();
+    private final AtomicLong nextOffset;
     private int rowCount;
     private int loadedBatchCount;
-    private long nextOffset;
 
     DecodedRows(StreamTable table) {
         decoder = RowDecoder.create(table);
@@ -34,6 +35,19 @@ final class DecodedRows implements TaskGraph.SourceRows {
                 .toList();
         dictionaries =
                 Stream.generate(StringDictionary::new).limit(types.size()).toList();
+        nextOffset = new AtomicLong();
+    }
+
+    private DecodedRows(DecodedRows sibling) {
+        decoder = sibling.decoder;
+        types = sibling.types;
+        dictionaries = sibling.dictionaries;
+        nextOffset = sibling.nextOffset;
+    }
+
+    /** Returns an empty instance for another step of the same reader. */
+    DecodedRows createSibling() {
+        return new DecodedRows(this);
     }
 
     void decodeRecords(int partition, ByteSlice records) {
@@ -78,13 +92,14 @@ final class DecodedRows implements TaskGraph.SourceRows {
             columns[i].setDictionary(dictionaries.get(i));
         }
         decoder.decodeRows(values, columns, row);
+        long firstOffset = nextOffset.getAndAdd(values.getCount());
         for (int i = 0; i < values.getCount(); i++) {
             String error = decoder.getProblem(i);
             if (error != null) {
                 throw new IllegalArgumentException(
                         "The stream does not have the columns of a generated trade: " + error);
             }
-            columns[columns.length - 1].getWords()[row + i] = Position.toSequence(partition, nextOffset++);
+            columns[columns.length - 1].getWords()[row + i] = Position.toSequence(partition, firstOffset + i);
         }
         rowCount += values.getCount();
     }

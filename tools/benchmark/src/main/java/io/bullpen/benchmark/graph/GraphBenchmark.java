@@ -24,8 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +52,7 @@ public final class GraphBenchmark {
             int taskCount,
             int workerCount,
             int threadCount,
+            int batchStepCount,
             long rate,
             int stepMillis,
             int warmUpSeconds,
@@ -95,9 +94,7 @@ public final class GraphBenchmark {
         PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
-        try (ExecutorService executor = Executors.newFixedThreadPool(settings.threadCount())) {
-            GraphTasks tasks = new GraphTasks(
-                    workload, choices, settings.taskCount(), settings.workerCount(), toTimeNanos(0), executor);
+        try (GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0))) {
             runSteps(workload, tasks, createFeed(stream, settings.seed()))
                     .printReport(out, (double) settings.rate() * settings.measuredSeconds());
             printMemory(out, tasks);
@@ -152,26 +149,37 @@ public final class GraphBenchmark {
         for (long millis = 1; millis <= getDuration().toMillis(); millis++) {
             feed.writeMillisecond(partitions);
             if (millis % settings.stepMillis() == 0) {
-                tasks.receiveRecords(partitions);
                 boolean warm = millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds());
-                runStep(workload, tasks, millis, warm ? measured : new GraphTotals());
+                addStep(workload, tasks, millis, partitions, warm ? measured : new GraphTotals());
             }
         }
         return measured;
     }
 
-    private void runStep(PlannedWorkload workload, GraphTasks tasks, long endMillis, GraphTotals totals) {
+    private void addStep(
+            PlannedWorkload workload, GraphTasks tasks, long endMillis, ByteWriter[] partitions, GraphTotals totals) {
         long endNanos = toTimeNanos(endMillis);
         boolean checkpoint = endMillis % CHECKPOINT_MILLIS < settings.stepMillis();
         boolean planChange = workload.hasQueryStartingAt(endNanos);
         Position start = Position.atTime(toTimeNanos(endMillis - settings.stepMillis()));
-        tasks.runStep(new Step(start, Position.atTime(endNanos), checkpoint || planChange), totals);
+        tasks.addStep(new Step(start, Position.atTime(endNanos), checkpoint || planChange), partitions);
+        if (checkpoint
+                || planChange
+                || tasks.countPendingSteps() == settings.batchStepCount()
+                || isLastStepOf(endMillis, Duration.ofSeconds(settings.warmUpSeconds()))
+                || isLastStepOf(endMillis, getDuration())) {
+            tasks.runPendingSteps(totals);
+        }
         if (checkpoint) {
             tasks.writeCheckpoint(totals);
         }
         if (planChange) {
             tasks.switchPlan(endNanos);
         }
+    }
+
+    private boolean isLastStepOf(long endMillis, Duration period) {
+        return endMillis / settings.stepMillis() == period.toMillis() / settings.stepMillis();
     }
 
     private static long toTimeNanos(long elapsedMillis) {

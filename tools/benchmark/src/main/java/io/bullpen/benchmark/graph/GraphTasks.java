@@ -2,12 +2,20 @@ package io.bullpen.benchmark.graph;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
+import io.bullpen.dataflow.step.Sequencer;
+import io.bullpen.environment.Futures;
+import io.bullpen.environment.SerialQueue;
+import io.bullpen.environment.ThreadScheduler;
+import io.bullpen.environment.WorkPool;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.exchange.TaskStrings;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -16,42 +24,50 @@ import io.bullpen.state.PageFile;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Runs the graphs of all tasks stage by stage, and adds up what they cost and produce. */
-final class GraphTasks {
-
+/** Runs the graphs of all shards on a {@link WorkPool}, as workers do, and adds up what they cost and produce. */
+final class GraphTasks implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final PlannedWorkload workload;
     private final PlanChoices choices;
-    private final Executor executor;
+    private final List<ThreadScheduler> threads;
+
+    /** Makes all calls to the graphs while steps run. */
+    private final ThreadScheduler driver = new ThreadScheduler("driver");
+
     private final List<TaskGraph> graphs = new ArrayList<>();
-    private final List<DecodedRows> sources = new ArrayList<>();
+    private final List<List<DecodedRows>> sourcesByStep = new ArrayList<>();
+    private final List<Step> pendingSteps = new ArrayList<>();
 
-    /** What one task produced in one stage. */
-    private record TimedOutput(TaskGraph.StageOutput output, long cpuNanos) {}
-
-    /** Creates the tasks. {@code executor} runs their stages, each on one thread. */
-    GraphTasks(
-            PlannedWorkload workload,
-            PlanChoices choices,
-            int taskCount,
-            int workerCount,
-            long startNanos,
-            Executor executor) {
-        this.executor = executor;
+    GraphTasks(PlannedWorkload workload, PlanChoices choices, GraphBenchmark.Settings settings, long startNanos) {
         this.workload = workload;
         this.choices = choices;
+        threads = IntStream.range(0, settings.threadCount())
+                .mapToObj(index -> new ThreadScheduler("work-" + index))
+                .toList();
+        WorkQueue queue = new WorkPool(threads).createQueue(WorkPool.FOREGROUND_WEIGHT);
         PhysicalPlan plan = workload.buildPlan(startNanos, choices);
-        for (int task = 0; task < taskCount; task++) {
-            int worker = task % workerCount;
-            var location = new TaskLocation(task, taskCount, other -> other % workerCount == worker);
-            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), location, PageStore.createUnlimited()));
-            sources.add(new DecodedRows(workload.stream()));
+        int workerCount = settings.workerCount();
+        List<TaskStrings> strings =
+                Stream.generate(TaskStrings::new).limit(workerCount).toList();
+        for (int shard = 0; shard < settings.taskCount(); shard++) {
+            int worker = shard % workerCount;
+            WorkQueue shardQueue = new SerialQueue(queue);
+            var context = new GraphContext(
+                    new TaskLocation(shard, settings.taskCount(), other -> other % workerCount == worker),
+                    PageStore.createUnlimited(),
+                    strings.get(worker),
+                    shardQueue,
+                    shardQueue,
+                    THREADS::getCurrentThreadCpuTime);
+            graphs.add(OperatorGraph.create(plan, workload.referenceRows(), context));
         }
     }
 
@@ -59,25 +75,57 @@ final class GraphTasks {
         return KeyGroups.getOwner(KeyGroups.getFirst(partition, Destination.DEFAULT.partitionCount()), taskCount);
     }
 
-    /** Moves the records of each partition to the task that reads it. */
-    void receiveRecords(ByteWriter[] partitions) {
+    int countPendingSteps() {
+        return pendingSteps.size();
+    }
+
+    /** Decodes the records of each partition for the shard that reads it, and keeps them for {@link #runPendingSteps}. */
+    void addStep(Step step, ByteWriter[] partitions) {
+        if (pendingSteps.size() == sourcesByStep.size()) {
+            sourcesByStep.add(IntStream.range(0, graphs.size())
+                    .mapToObj(shard -> sourcesByStep.isEmpty()
+                            ? new DecodedRows(workload.stream())
+                            : sourcesByStep.getFirst().get(shard).createSibling())
+                    .toList());
+        }
+        List<DecodedRows> sources = sourcesByStep.get(pendingSteps.size());
         for (int partition = 0; partition < partitions.length; partition++) {
             sources.get(getReaderTask(partition, graphs.size()))
                     .decodeRecords(partition, partitions[partition].toSlice());
             partitions[partition].setLength(0);
         }
+        pendingSteps.add(step);
     }
 
-    void runStep(Step step, GraphTotals totals) {
-        List<TaskGraph.StageOutput> outputs = List.of();
-        for (int stage = 0; stage < graphs.getFirst().getStageCount(); stage++) {
-            outputs = runStage(stage, step, outputs, totals);
-            outputs.forEach(totals::addOutput);
+    /** A stage starts once its senders have finished, so as many steps overlap as the sequencer has credits. */
+    void runPendingSteps(GraphTotals totals) {
+        int stageCount = graphs.getFirst().getStageCount();
+        List<CompletableFuture<List<TaskGraph.StageOutput>>> results = new ArrayList<>();
+        List<CompletableFuture<?>> startsByStage =
+                new ArrayList<>(Collections.nCopies(stageCount, CompletableFuture.allOf()));
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < pendingSteps.size(); index++) {
+            CompletableFuture<List<TaskGraph.StageOutput>> input = index < Sequencer.STEP_CREDITS
+                    ? CompletableFuture.completedFuture(List.of())
+                    : results.get((index - Sequencer.STEP_CREDITS + 1) * stageCount - 1);
+            for (int stage = 0; stage < stageCount; stage++) {
+                var starter = createStarter(index, stage);
+                var start = input.thenCombineAsync(startsByStage.get(stage), (sent, _) -> starter.apply(sent), driver);
+                startsByStage.set(stage, start);
+                input = start.thenCompose(Futures::collectAll);
+                results.add(input);
+            }
         }
+        List<List<TaskGraph.StageOutput>> outputs = Futures.awaitResult(Futures.collectAll(results));
+        totals.addElapsedTime(System.nanoTime() - startNanos);
+        for (int index = 0; index < outputs.size(); index++) {
+            totals.addStage(index % stageCount, outputs.get(index));
+        }
+        pendingSteps.clear();
     }
 
     void writeCheckpoint(GraphTotals totals) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
+        long startNanos = measureCpuNanos();
         long byteCount = 0;
         for (TaskGraph graph : graphs) {
             for (int stage = 0; stage < graph.getStageCount(); stage++) {
@@ -90,7 +138,7 @@ final class GraphTasks {
                 state.release();
             }
         }
-        totals.addCpuTime("checkpoint", THREADS.getCurrentThreadCpuTime() - startNanos);
+        totals.addCpuTime("checkpoint", measureCpuNanos() - startNanos);
         totals.addCheckpoint(byteCount);
     }
 
@@ -103,39 +151,36 @@ final class GraphTasks {
         return graphs.stream().mapToLong(TaskGraph::getRetainedBytes).sum();
     }
 
-    private List<TaskGraph.StageOutput> runStage(
-            int stage, Step step, List<TaskGraph.StageOutput> sent, GraphTotals totals) {
-        long startNanos = System.nanoTime();
-        List<CompletableFuture<TimedOutput>> running = IntStream.range(0, graphs.size())
-                .mapToObj(task -> CompletableFuture.supplyAsync(() -> timeTask(task, stage, step, sent), executor))
+    @Override
+    public void close() {
+        driver.close();
+        threads.forEach(ThreadScheduler::close);
+    }
+
+    /** The result takes the outputs of the preceding stage, and starts {@code stage} of a pending step in all shards. */
+    private Function<List<TaskGraph.StageOutput>, List<CompletableFuture<TaskGraph.StageOutput>>> createStarter(
+            int stepIndex, int stage) {
+        Step step = pendingSteps.get(stepIndex);
+        List<DecodedRows> sources = sourcesByStep.get(stepIndex);
+        return sent -> IntStream.range(0, graphs.size())
+                .mapToObj(shard -> stage == 0
+                        ? graphs.get(shard).startSourceStage(step, () -> List.of(sources.get(shard)))
+                        : graphs.get(shard)
+                                .startStage(
+                                        stage,
+                                        step,
+                                        sent.stream()
+                                                .map(sender -> sender.messages().get(shard))
+                                                .toList()))
                 .toList();
-        List<TimedOutput> results =
-                running.stream().map(CompletableFuture::join).toList();
-        totals.addElapsedTime(System.nanoTime() - startNanos);
-        totals.addCpuTime(
-                "stage " + stage,
-                results.stream().mapToLong(TimedOutput::cpuNanos).sum());
-        for (int task = 0; task < results.size(); task++) {
-            totals.addTaskLoad(task, results.get(task).output.computedRowCount(), results.get(task).cpuNanos);
-        }
-        return results.stream().map(TimedOutput::output).toList();
     }
 
-    private TimedOutput timeTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
-        TaskGraph.StageOutput output = runTask(task, stage, step, sent);
-        return new TimedOutput(output, THREADS.getCurrentThreadCpuTime() - startNanos);
-    }
-
-    private TaskGraph.StageOutput runTask(int task, int stage, Step step, List<TaskGraph.StageOutput> sent) {
-        return stage == 0
-                ? graphs.get(task).runSourceStage(step, sources.get(task))
-                : graphs.get(task)
-                        .runStage(
-                                stage,
-                                step,
-                                sent.stream()
-                                        .map(sender -> sender.messages().get(task))
-                                        .toList());
+    /** Returns the CPU time of the calling thread and the pool. */
+    private long measureCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime()
+                + threads.stream()
+                        .mapToLong(thread -> CompletableFuture.supplyAsync(THREADS::getCurrentThreadCpuTime, thread)
+                                .join())
+                        .sum();
     }
 }

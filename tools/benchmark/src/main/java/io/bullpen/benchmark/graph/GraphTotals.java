@@ -9,6 +9,7 @@ import io.bullpen.dataflow.graph.output.OutputChunk;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -34,9 +35,16 @@ final class GraphTotals {
         elapsedNanos += nanos;
     }
 
-    void addTaskLoad(int task, long rowCount, long cpuNanos) {
-        rowCountsByTask.merge(task, rowCount, Long::sum);
-        cpuNanosByTask.merge(task, cpuNanos, Long::sum);
+    /** Adds what each shard has produced in one step of {@code stage}. */
+    void addStage(int stage, List<TaskGraph.StageOutput> outputs) {
+        addCpuTime(
+                "stage " + stage,
+                outputs.stream().mapToLong(TaskGraph.StageOutput::busyNanos).sum());
+        for (int task = 0; task < outputs.size(); task++) {
+            rowCountsByTask.merge(task, outputs.get(task).computedRowCount(), Long::sum);
+            cpuNanosByTask.merge(task, outputs.get(task).busyNanos(), Long::sum);
+            addOutput(outputs.get(task));
+        }
     }
 
     void addCheckpoint(long byteCount) {
@@ -44,7 +52,7 @@ final class GraphTotals {
     }
 
     /** The checksum is a sum over the records, so it does not depend on their order. */
-    void addOutput(TaskGraph.StageOutput output) {
+    private void addOutput(TaskGraph.StageOutput output) {
         exchangeBytes +=
                 output.messages().stream().mapToLong(StageMessage::getByteCount).sum();
         for (OutputChunk chunk : output.takeChunks()) {

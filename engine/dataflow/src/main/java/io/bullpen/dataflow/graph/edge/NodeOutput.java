@@ -33,10 +33,15 @@ public final class NodeOutput {
     /** Returns the output of an {@code operator} that consumes these rows. */
     public NodeOutput deriveOutput(PhysicalOperator operator) {
 
+        return deriveOutput(operator, scope.getPool());
+    }
+
+    /** Is {@link #deriveOutput(PhysicalOperator)} for consumers that use the buffers of {@code pool}. */
+    public NodeOutput deriveOutput(PhysicalOperator operator, BufferPool pool) {
         return new NodeOutput(
                 operator instanceof PhysicalOperator.Exchange ? stageIndex + 1 : stageIndex,
                 lineage.deriveAfter(operator),
-                scope::deriveScope);
+                source -> new ExpressionScope(source, pool));
     }
 
     /** Returns an output with the same columns, whose consumers run {@code stageOffset} stages later. */

@@ -14,38 +14,49 @@ import java.util.Map;
 
 /** Knows the queries that depend on each node of a plan, and reports to them the rows that the node removes for an error. */
 public final class DownstreamQueries {
-    private final Map<String, List<ErrorOutput>> downstreamErrorsByNodeId = new HashMap<>();
+    private final Map<String, List<StandingQuery>> queriesByNodeId = new HashMap<>();
 
-    public DownstreamQueries(PhysicalPlan plan, OutputCollector outputs) {
-        plan.nodes().reversed().forEach(node -> collectErrorOutputs(node, outputs));
+    /** The error output of each query, for each collector. */
+    private final Map<OutputCollector, Map<Integer, ErrorOutput>> errorOutputs = new HashMap<>();
+
+    public DownstreamQueries(PhysicalPlan plan) {
+        plan.nodes().reversed().forEach(this::collectQueries);
     }
 
     public List<Integer> listQueryIds(PhysicalNode node) {
-        return getErrorOutputs(node.id()).stream().map(ErrorOutput::getQueryId).toList();
+        return getQueries(node.id()).stream().map(StandingQuery::id).toList();
     }
 
+    /** The listener writes to {@code outputs}. */
     public RowErrorListener bindErrorListener(
-            PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail) {
+            PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail, OutputCollector outputs) {
         // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
         return canFail
-                ? ErrorOutput.bindListener(scope, input.getLineage().table(), getErrorOutputs(node.id()))
+                ? ErrorOutput.bindListener(scope, input.getLineage().table(), listErrorOutputs(node, outputs))
                 : (_, error) -> {
                     throw new IllegalStateException(
                             "node %s yielded %s, expected no error".formatted(node.id(), error));
                 };
     }
 
-    private void collectErrorOutputs(PhysicalNode node, OutputCollector outputs) {
-        List<ErrorOutput> errorOutputs = getErrorOutputs(node.id());
+    private void collectQueries(PhysicalNode node) {
+        List<StandingQuery> queries = getQueries(node.id());
         if (node.operator() instanceof PhysicalOperator.Output output) {
-            StandingQuery query = output.query();
-            errorOutputs.add(
-                    new ErrorOutput(query, new OutputBuffers(query.id(), StandingQuery.ERROR_OUTPUT, 1, outputs)));
+            queries.add(output.query());
         }
-        node.inputIds().forEach(inputId -> getErrorOutputs(inputId).addAll(errorOutputs));
+        node.inputIds().forEach(inputId -> getQueries(inputId).addAll(queries));
     }
 
-    private List<ErrorOutput> getErrorOutputs(String nodeId) {
-        return downstreamErrorsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    private List<StandingQuery> getQueries(String nodeId) {
+        return queriesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    }
+
+    private List<ErrorOutput> listErrorOutputs(PhysicalNode node, OutputCollector outputs) {
+        Map<Integer, ErrorOutput> outputsByQuery = errorOutputs.computeIfAbsent(outputs, _ -> new HashMap<>());
+        return getQueries(node.id()).stream()
+                .map(query -> outputsByQuery.computeIfAbsent(
+                        query.id(),
+                        id -> new ErrorOutput(query, new OutputBuffers(id, StandingQuery.ERROR_OUTPUT, 1, outputs))))
+                .toList();
     }
 }

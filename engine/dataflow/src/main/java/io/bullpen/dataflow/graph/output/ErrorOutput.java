@@ -33,10 +33,6 @@ public final class ErrorOutput {
         this.buffers = buffers;
     }
 
-    int getQueryId() {
-        return query.id();
-    }
-
     /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
     static RowErrorListener bindListener(InputBinder input, StreamTable table, List<ErrorOutput> outputs) {
         ColumnReader times = input.bind(PhysicalOperator.TIME);

@@ -5,6 +5,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.state.MemoryAccount;
@@ -64,7 +65,8 @@ public final class GraphMemory {
     private boolean evicted;
     private long largestLoadBytes;
 
-    private record DomainId(int stageIndex, List<Expression> keys) {}
+    /** {@code pool} stands for a fragment, whose operators run on one thread at a time. */
+    private record DomainId(BufferPool pool, int stageIndex, List<Expression> keys) {}
 
     /** {@code exchangeFlusher} encodes the rows that the exchanges of the graph have buffered. */
     public GraphMemory(PageStore pages, Runnable exchangeFlusher) {
@@ -98,7 +100,7 @@ public final class GraphMemory {
     /** Returns the domain of the nodes with {@code keys} that never run at the same time as a consumer of {@code input}. */
     KeyDomain getKeyDomain(NodeOutput input, List<Expression> keys) {
         return domains.computeIfAbsent(
-                new DomainId(input.getStageIndex(), keys),
+                new DomainId(input.getScope().getPool(), input.getStageIndex(), keys),
                 _ -> new KeyDomain(this, keys.stream().map(Expression::type).toList()));
     }
 

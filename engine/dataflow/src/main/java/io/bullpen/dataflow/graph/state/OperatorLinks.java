@@ -60,11 +60,12 @@ public final class OperatorLinks implements InputBinder, BatchConsumer {
         downstream.acceptBatch(rowCount);
     }
 
-    /** Returns false, and changes nothing, if the operator has bound a column that {@code newInput} no longer has. */
+    /** Returns false, and changes nothing, if the operator has bound a column that {@code newInput} no longer has, or other buffers. */
     boolean tryReattach(NodeOutput newInput, BatchConsumer newDownstream) {
         Set<ColumnReference> required = new HashSet<>(Expressions.collectColumns(links.keySet()));
         required.retainAll(input.getLineage().computedColumns());
-        if (!newInput.getLineage().computedColumns().containsAll(required)) {
+        if (!getPool().equals(newInput.getScope().getPool())
+                || !newInput.getLineage().computedColumns().containsAll(required)) {
             return false;
         }
         input = newInput;

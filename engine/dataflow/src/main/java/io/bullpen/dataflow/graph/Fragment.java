@@ -1,0 +1,154 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.dataflow.graph.edge.RowCounter;
+import io.bullpen.dataflow.graph.edge.StageMessage;
+import io.bullpen.dataflow.graph.output.OutputCollector;
+import io.bullpen.dataflow.graph.output.OutputSharing;
+import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.SerialQueue;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.exchange.RowChannel;
+import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of a shard that share buffers, and so run one after another. Each of its stages is one work item per step.
+ * Different fragments share only what is immutable or thread-safe.
+ */
+final class Fragment {
+    private final BufferPool pool;
+    private final WorkQueue queue;
+    private final LongSupplier nanoClock;
+    private final StageList stages;
+    private final OutputCollector outputs;
+    private final OutputSharing outputSharing = new OutputSharing();
+    private final OperatorTimer timer = new OperatorTimer();
+    private final RowCounter computedRows = new RowCounter();
+
+    /** The operators that cannot free their memory. */
+    private final List<Operator> unmanagedOperators = new ArrayList<>();
+
+    /** The channels whose rows this fragment sorts. */
+    private final List<RowChannel> channels = new ArrayList<>();
+
+    /** {@code channelIndexes} numbers the channels of the whole graph. */
+    Fragment(String id, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
+        this.pool = pool;
+        queue = new SerialQueue(id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue());
+        nanoClock = context.nanoClock();
+        stages = new StageList(context.location(), channelIndexes);
+        outputs = new OutputCollector(context.pages());
+    }
+
+    BufferPool getPool() {
+        return pool;
+    }
+
+    StageList getStages() {
+        return stages;
+    }
+
+    OutputCollector getOutputs() {
+        return outputs;
+    }
+
+    OutputSharing getOutputSharing() {
+        return outputSharing;
+    }
+
+    OperatorTimer getTimer() {
+        return timer;
+    }
+
+    RowCounter getComputedRows() {
+        return computedRows;
+    }
+
+    void addUnmanagedOperator(Operator operator) {
+        unmanagedOperators.add(operator);
+    }
+
+    void addChannel(RowChannel channel) {
+        channels.add(channel);
+    }
+
+    /**
+     * Runs {@code stage} for {@code step}, after its earlier steps and {@code dependencies}.
+     *
+     * @param input passes the step's rows to the operators
+     * @param clock times the operators, unless it is null
+     */
+    CompletableFuture<TaskGraph.StageOutput> startStage(
+            Stage stage, Step step, CompletableFuture<?> dependencies, Runnable input, @Nullable Scheduler clock) {
+        return stage.appendWork(dependencies, () -> {
+            var run = new StageRun(stage);
+            queue.executeItem(
+                    step.end().timeNanos(),
+                    () -> run.runPart(() -> {
+                        timer.setClock(clock);
+                        stage.beginStep(step);
+                        input.run();
+                    }));
+            return run.output;
+        });
+    }
+
+    /** Runs {@code action} between the last step that {@code stage} has started and its next one. */
+    <T> CompletableFuture<T> runAfterStage(Stage stage, Supplier<T> action) {
+        return stage.appendWork(CompletableFuture.allOf(), () -> queue.submitItem(Long.MIN_VALUE + 1, action));
+    }
+
+    /** Returns the memory of the buffers and caches, after it has cleared caches that exceed {@code maxCacheBytes}. */
+    long reconcileBuffers(long maxCacheBytes) {
+        long cacheBytes =
+                unmanagedOperators.stream().mapToLong(Operator::getCacheBytes).sum()
+                        + channels.stream().mapToLong(RowChannel::getCacheBytes).sum();
+        if (cacheBytes > maxCacheBytes) {
+            unmanagedOperators.forEach(Operator::clearCaches);
+            channels.forEach(RowChannel::clearCaches);
+        }
+        return pool.getStringResults().getRetainedBytes()
+                + unmanagedOperators.stream().mapToLong(Operator::getOwnedBytes).sum()
+                + channels.stream().mapToLong(RowChannel::getRetainedBytes).sum();
+    }
+
+    /** One step of one stage. It takes several work items if an operator yields its thread during a pass over state on disk. */
+    private final class StageRun {
+        private final Stage stage;
+        private final CompletableFuture<TaskGraph.StageOutput> output = new CompletableFuture<>();
+        private long busyNanos;
+
+        StageRun(Stage stage) {
+            this.stage = stage;
+        }
+
+        void runPart(Runnable beginning) {
+            long startNanos = nanoClock.getAsLong();
+            try {
+                beginning.run();
+                if (stage.tryFinishStep()) {
+                    List<PagedChunk> chunks = outputs.takeChunks();
+                    List<StageMessage> messages = stage.getExchanges().takeMessages();
+                    busyNanos += nanoClock.getAsLong() - startNanos;
+                    output.complete(
+                            new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), 0, busyNanos));
+                } else {
+                    busyNanos += nanoClock.getAsLong() - startNanos;
+                    // No other stage may use the buffers before this one has finished, so it has the lowest rank.
+                    queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {}));
+                }
+            } catch (RuntimeException | Error failure) {
+                output.completeExceptionally(failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.bullpen.dataflow.graph;
+
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.exchange.TaskStrings;
+import java.util.function.LongSupplier;
+
+/**
+ * What all graphs of one shard use, whatever their plan.
+ *
+ * @param strings is shared with the other shards of the task
+ * @param sourceQueue runs the fragment that reads the source rows
+ * @param queue runs the other fragments
+ * @param nanoClock measures the duration of a work item, on its thread
+ */
+public record GraphContext(
+        TaskLocation location,
+        PageStore pages,
+        TaskStrings strings,
+        WorkQueue sourceQueue,
+        WorkQueue queue,
+        LongSupplier nanoClock) {
+    /** Returns the context of graphs that do all of their work on the calling thread. */
+    public static GraphContext ofCallingThread(TaskLocation location, PageStore pages, TaskStrings strings) {
+        WorkQueue queue = WorkQueue.ofExecutor(Runnable::run);
+        return new GraphContext(location, pages, strings, queue, queue, () -> 0);
+    }
+
+    long getThreadShareBytes() {
+        return pages.getReservation().getThreadShareBytes();
+    }
+}
